@@ -14,23 +14,11 @@ import (
 // A take or an update may be the retry of one that has won. So a directed one is refused by its shard's
 // log unless it is a first copy, and an open one only where a cancel would end it too.
 
-const (
-	// requestBytes is about what a waiting request holds, apart from copies of its pattern and of its other bytes.
-	requestBytes, patternCopies, otherCopies = 1024, 8, 3
-	// shardBytesHeld is about what a call to one of many shards holds, apart from the shardCopies of its pattern.
-	shardBytesHeld, shardCopies = 2560, 3
-)
+// A waiting request holds about this many copies of its pattern, and of its other bytes.
+const patternCopies, otherCopies = 8, 3
 
 var errCrowded = errcode.New(errcode.Overloaded,
 	"waiting requests fill their share of a node's memory; try again later, wait on fewer patterns, or raise --memory")
-
-// account is some of a gateway's memory.
-type account struct{ used, limit int }
-
-// fannedBytes is what asking so many shards for a pattern holds.
-func fannedBytes(shards, patternBytes int) int {
-	return shards * (shardBytesHeld + shardCopies*patternBytes)
-}
 
 // heldBytes is what a request counts for while it runs. It is 0 for one that waits for no match and makes no search.
 func (r *Request) heldBytes() int {
@@ -70,7 +58,7 @@ func (c *Client) admit(r *Request) {
 		r.standBy(r.span.Home(), &command.Standby{})
 	case r.isClosable():
 		r.refuseByLog()
-	default: // See openTake.listen.
+	default: // An open take gives up where it would otherwise wait.
 		r.operation.start()
 	}
 }
@@ -113,7 +101,7 @@ func (r *Request) lackOfRoom() error {
 		if isBrief := isLikelyBrief && r.span.IsDirected() && r.charge <= 2*requestBytes && g.requests.used <= 2*g.requests.limit; !isBrief {
 			return errCrowded
 		}
-	case g.places.isQueueFull() && !r.isNarrow() && (r.Op == wire.OpIn || r.Op == wire.OpRd) && !g.isAwaited(r.queryKey()):
+	case g.places.isQueueFull() && !r.isNarrow() && (r.Op == wire.OpIn || r.Op == wire.OpRd) && !g.rooms.isAwaited(r.queryKey()):
 		return errCrowded
 	}
 	return nil
@@ -126,23 +114,10 @@ func (c *Client) isWithinItsPart() bool {
 	return c.charged*g.heavyClients <= g.requests.limit && g.requests.used <= 4*g.requests.limit
 }
 
-// isAwaited reports whether takers or readers already wait for a pattern.
-func (g *Gateway) isAwaited(key queryKey) bool {
-	read := key
-	read.mode = probeUntilMatch
-	return g.pools[key] != nil || g.probes[read] != nil
-}
-
 // isClosable reports whether one Close on the request's shard decides it.
 func (r *Request) isClosable() bool {
-	switch o := r.operation.(type) {
-	case *directedTake:
-		return o.isRecorded || !r.passesOverHome()
-	case *update:
-		return true
-	default:
-		return false
-	}
+	o, ok := r.operation.(homeWrite)
+	return ok && o.isClosable()
 }
 
 // loggedRefusal stands in for a directed take or update that there is no room for. It keeps none of the request's frame.
@@ -154,9 +129,8 @@ type loggedRefusal struct {
 }
 
 func (r *Request) refuseByLog() {
-	o := &loggedRefusal{shard: r.span.Home(), digests: append([]uint64{r.digest}, r.otherDigests...)}
-	r.end()
-	r.client.run(bind(o, &wire.Request{Op: r.Op, Slot: r.Slot, Seq: r.Seq, Stamp: r.Stamp, Space: r.Space, Name: r.Name, Lease: r.Lease}))
+	o := &loggedRefusal{shard: r.span.Home(), digests: r.KnownDigests()}
+	r.handOver(bind(o, &wire.Request{Op: r.Op, Slot: r.Slot, Seq: r.Seq, Stamp: r.Stamp, Space: r.Space, Name: r.Name, Lease: r.Lease}))
 }
 
 func (o *loggedRefusal) start() {

@@ -103,7 +103,8 @@ func TestPatternsTakeTurnsWithinTheirShareAndAllFindTheirMatches(t *testing.T) {
 		w.client.Close()
 		d.run(5 * time.Second)
 		require.Empty(t, d.parked)
-		require.Zero(t, d.gateway.places.used+d.gateway.places.queuedBytes+d.gateway.requests.used)
+		require.Zero(t, d.gateway.places.used+d.waitingMemory().used)
+		require.False(t, d.gateway.places.hasQueue())
 	}
 }
 
@@ -122,7 +123,7 @@ func TestAFloodOfPatternsIsRefusedAndSparesWorkersAndSharedPatterns(t *testing.T
 	for range 50 {
 		d.run(env.TickInterval)
 		for _, pattern := range [][]byte{job, result} {
-			require.True(t, d.gateway.places.holds(&d.gateway.pools[queryKey{space: 1, pattern: string(pattern)}].place))
+			require.True(t, d.gateway.wiring.take.hasPlacedPool(queryKey{space: 1, pattern: string(pattern)}))
 		}
 	}
 }
@@ -132,7 +133,7 @@ func TestLargeWaitersAreRefusedPastTheirShareAndAWonTakeIsStillDelivered(t *test
 	w, long := r.connect(1), strings.Repeat("x", 100_000)
 	w.sendMany(0, 100, func(i int) wire.Request { return wire.Request{Op: wire.OpRd, Pattern: encode("param", i, long)} })
 	r.endTurn()
-	require.LessOrEqual(t, (len(r.calls)-1)*patternCopies*len(long), r.gateway.requests.limit)
+	require.LessOrEqual(t, (len(r.calls)-1)*patternCopies*len(long), r.waitingMemory().limit)
 	require.Equal(t, 100-len(r.calls), w.refusals())
 
 	won := encode("param", 0, long)
@@ -162,7 +163,8 @@ func TestSlowCountsAndListingsKeepWithinTheirShare(t *testing.T) {
 		r.connect(1).sendMany(0, 2000, func(int) wire.Request { return request })
 		r.endTurn()
 		require.NotEmpty(t, r.calls)
-		require.LessOrEqual(t, (len(r.calls)-int(r.placement.Shards))*shardBytesHeld, r.gateway.fanned.limit)
+		_, fanned := r.gateway.accounts()
+		require.LessOrEqual(t, (len(r.calls)-int(r.placement.Shards))*shardBytesHeld, fanned.limit)
 	}
 }
 

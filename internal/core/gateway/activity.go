@@ -132,7 +132,7 @@ func oldestFrom(jobs []command.HeldJob, bucket int) []command.HeldJob {
 }
 
 // completeBags adds to the shards' sums what only gateways know: who holds the overdue jobs, and how many requests wait.
-func (g *Gateway) completeBags(total *admin.Bags, work activities, asked admin.BagsQuery, done func()) {
+func (g *inspectRoom) completeBags(total *admin.Bags, work activities, asked admin.BagsQuery, done func()) {
 	q := question{Fleets: asked.Fleets}
 	overdue := make([][]command.HeldJob, len(total.Bags))
 	for i := range total.Bags {
@@ -147,7 +147,7 @@ func (g *Gateway) completeBags(total *admin.Bags, work activities, asked admin.B
 	var uncertain []*admin.Blocked
 	for i := range total.Blocked {
 		row := &total.Blocked[i]
-		if row.AtLeast || row.OnlyReads || g.pools[queryKey{space: row.Space, pattern: string(row.Pattern)}] != nil {
+		if row.AtLeast || row.OnlyReads || g.hasPool(queryKey{space: row.Space, pattern: string(row.Pattern)}) {
 			uncertain, q.Patterns = append(uncertain, row), append(q.Patterns, *row)
 		}
 	}

@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"slices"
-
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -16,7 +14,7 @@ var mostArrivals, shortList = 1 << 21, threshold.Of(8192, 4)
 
 var errManyArrivals = errcode.New(errcode.Overloaded, "this node is still taking in the claims of other clients")
 
-func (g *Gateway) hasMostArrivals() bool {
+func (g *leaseKeeper) hasMostArrivals() bool {
 	if g.listedClaims >= mostArrivals {
 		for _, s := range g.holdings {
 			s.dropListsOfClosed()
@@ -26,31 +24,15 @@ func (g *Gateway) hasMostArrivals() bool {
 }
 
 // listRefusal is nil if there is room for a Hello's list.
-func (g *Gateway) listRefusal(claims []wire.ClaimID) *errcode.Error {
+func (g *leaseKeeper) listRefusal(claims []wire.ClaimID) *errcode.Error {
 	if g.hasMostArrivals() && len(claims) > shortList {
 		return errManyArrivals
 	}
 	return nil
 }
 
-// ListClaims answers a ping that has claims.
-func (c *Client) ListClaims(r *wire.Request) {
-	g, reply := c.gateway, &wire.Reply{}
-	switch {
-	case !c.isOpen():
-		return
-	case r.Check:
-		reply.Claims = slices.DeleteFunc(r.Claims, c.mayHold)
-	case g.hasMostArrivals():
-		reply = errorReply(errManyArrivals)
-	default:
-		g.resumeClaims(c, r.Claims)
-	}
-	c.send(r, reply)
-}
-
 // resumeClaims has the claims that a client brings held, if they are in force.
-func (g *Gateway) resumeClaims(c *Client, claims []wire.ClaimID) {
+func (g *leaseKeeper) resumeClaims(c *holder, claims []wire.ClaimID) {
 	if len(claims) == 0 {
 		return
 	}

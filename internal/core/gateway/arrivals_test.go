@@ -50,7 +50,7 @@ func TestAPingListsFurtherClaimsAndAsksWhichHaveEnded(t *testing.T) {
 	requireTold(t, r.lead(7, time.Second), 2, command.ConnectionOpen, command.ClaimListed)
 	r.pass(2 * heartbeatEvery)
 	r.endTurn()
-	r.heartbeats[0].answer(command.Answer{Outcome: doneOutcome, Token: 7, Claims: []uint64{c.connection, ended.Secret}})
+	r.heartbeats[0].answer(command.Answer{Outcome: doneOutcome, Token: 7, Claims: []uint64{c.Holder().Connection(), ended.Secret}})
 	r.endTurn()
 	require.Equal(t, []wire.ClaimID{ended}, list(true).Claims)
 

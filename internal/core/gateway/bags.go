@@ -117,6 +117,8 @@ func (o *bagSet) record(next func()) {
 	})
 }
 
+func (*bagSet) isSetting() {}
+
 func (o *bagSet) cancel() {
 	o.fail(errcode.New(errcode.OutcomeUnknown, "the bag's settings may have changed, or may yet change once all shards are up, and it is safe to set them again"))
 }

@@ -52,8 +52,8 @@ func newRoamer(hello *wire.Hello) roamer {
 	return roamer{listens: hello.Machine != "", machine: topology.Machine(xxhash.Sum64String(hello.Machine) % topology.Machines)}
 }
 
-// NewBalancer returns the balancer of a gateway.
-func NewBalancer(g *Gateway) *Balancer { return &Balancer{gateway: g} }
+// NewBalancer returns the gateway's balancer.
+func (g *Gateway) NewBalancer() *Balancer { return &Balancer{gateway: g} }
 
 func (b *Balancer) eachListener(visit func(*Client)) {
 	for place := b.gateway.clients.Front(); place != nil; place = place.Next() {

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,15 +25,22 @@ func TestClientsThatConnectedTogetherDoNotAllMoveTogether(t *testing.T) {
 	const clients = 100
 	r := newRig(t, wire.LatestVersion)
 	r.gateway.env = seeded{r.gateway.env, rand.NewPCG(1, 2)}
-	var all []*Client
+	var all []*worker
 	for i := range clients {
-		c := r.connect(uint64(i + 1)).client
-		c.roamer.listens = true
-		all = append(all, c)
+		all = append(all, r.connectFrom("machine", uint64(i+1)))
 	}
-	balancer := NewBalancer(r.gateway)
-	balancer.Relocate([]topology.Relocation{{Crowd: topology.Crowd{Machine: all[0].roamer.machine, Clients: clients / 2}, To: "other:7400"}})
-	require.Len(t, balancer.moves, clients/2)
-	late := slices.DeleteFunc(balancer.moves, func(m move) bool { return slices.Contains(all[:clients/2], m.client) })
-	require.InDelta(t, clients/4, len(late), clients/5)
+	balancer := r.gateway.NewBalancer()
+	relocator(balancer)(clients / 2)
+	r.now += time.Second
+	balancer.Tick(func(topology.Census) {})
+	countMoved := func(workers []*worker) (moved int) {
+		for _, w := range workers {
+			if slices.ContainsFunc(w.replies, func(reply wire.Reply) bool { return reply.Redirect }) {
+				moved++
+			}
+		}
+		return moved
+	}
+	require.Equal(t, clients/2, countMoved(all))
+	require.InDelta(t, clients/4, countMoved(all[clients/2:]), clients/5)
 }

@@ -83,7 +83,7 @@ func BenchmarkCampaign(b *testing.B) {
 						b.Fatal(err)
 					}
 					w.replies = w.replies[:0]
-					w.client.Handle(Prepare(request, r.view))
+					w.client.Handle(r.gateway.Prepare(request, r.view))
 				}
 				answerCampaign(r, jobs)
 			}

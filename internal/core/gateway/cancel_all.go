@@ -10,6 +10,3 @@ func (c *Client) CancelAll() {
 		}
 	}
 }
-
-// IsUndoing reports whether the gateway carries on with the undo of a client that has left.
-func (g *Gateway) IsUndoing() bool { return len(g.undos) > 0 }

@@ -11,10 +11,10 @@ import (
 // (leader/cap_intents.go, leader/caps.go). It then only waits, since the owner must know when the earlier cap has ended.
 
 // askSpan sends a command to each shard of the request's bag.
-func (r *Request) askSpan(c command.Command, hear func(*command.Answer), refused func(*command.Outcome), done func()) {
-	shards := &sweep{request: r, span: r.knownSpan(), done: done}
+func (o *catalogCommand) askSpan(c command.Command, hear func(*command.Answer), refused func(*command.Outcome), done func()) {
+	shards := &sweep{request: &o.Request, span: o.knownSpan(), done: done}
 	shards.ask = func(shard uint32) {
-		r.call(shard, c, func(a *command.Answer) {
+		o.call(shard, c, func(a *command.Answer) {
 			if a.Outcome.Status != command.Done {
 				refused(&a.Outcome)
 				return

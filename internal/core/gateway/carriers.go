@@ -22,36 +22,47 @@ const (
 	overdueLapse = 2 * time.Second
 )
 
+// carryRoom has the carriers of one gateway.
+type carryRoom struct {
+	*Gateway
+	carriers []*carrier
+}
+
+func newCarryRoom(g *Gateway) *carryRoom { return &carryRoom{Gateway: g} }
+
+// Len is how many carriers are at work.
+func (g *carryRoom) Len() int { return len(g.carriers) }
+
 // carrier takes the messages of one stall across, a delivery at a time.
 type carrier struct {
 	link.Stall
-	gateway    *Gateway
+	room       *carryRoom
 	call       *link.Call
 	restsUntil time.Duration
 	// A probe counts as waiting for it until overdueUntil.
 	overdueUntil time.Duration
 }
 
-func (g *Gateway) startCarrier(stall link.Stall) { g.carrierOf(stall) }
+func (g *carryRoom) startCarrier(stall link.Stall) { g.carrierOf(stall) }
 
-func (g *Gateway) carryOverdue(stall link.Stall) {
+func (g *carryRoom) carryOverdue(stall link.Stall) {
 	g.carrierOf(stall).overdueUntil = g.env.Now() + overdueLapse
 }
 
 // carrierOf starts one if there is none.
-func (g *Gateway) carrierOf(stall link.Stall) *carrier {
+func (g *carryRoom) carrierOf(stall link.Stall) *carrier {
 	if at := slices.IndexFunc(g.carriers, func(c *carrier) bool { return c.Stall == stall }); at >= 0 {
 		return g.carriers[at]
 	}
-	c := &carrier{Stall: stall, gateway: g}
+	c := &carrier{Stall: stall, room: g}
 	g.carriers = append(g.carriers, c)
 	c.begin()
 	return c
 }
 
-func (c *carrier) servesProbe() bool { return c.gateway.env.Now() < c.overdueUntil }
+func (c *carrier) servesProbe() bool { return c.room.env.Now() < c.overdueUntil }
 
-func (g *Gateway) tickCarriers() {
+func (g *carryRoom) tickCarriers() {
 	g.carriers = slices.DeleteFunc(g.carriers, func(c *carrier) bool {
 		if !g.links.IsStalled(c.Stall) && !c.servesProbe() {
 			g.links.Withdraw(c.call, nil)
@@ -68,8 +79,8 @@ func (g *Gateway) tickCarriers() {
 func (c *carrier) begin() { c.deliver(&command.Deliver{From: c.From}) }
 
 func (c *carrier) deliver(delivery command.Command) {
-	c.call = c.gateway.call(c.To, delivery, func(a *command.Answer) {
-		c.restsUntil = c.gateway.env.Now() + carrierRest
+	c.call = c.room.call(c.To, delivery, func(a *command.Answer) {
+		c.restsUntil = c.room.env.Now() + carrierRest
 		if a.Outcome.Status == command.Done {
 			c.fetch(a.Outcome.Count, a.Claims)
 		} else if c.servesProbe() {
@@ -83,7 +94,7 @@ func (c *carrier) fetch(arrived uint64, running []uint64) {
 	if len(running) > 0 {
 		carry = &command.CarryOn{To: c.To, Arrived: arrived, Running: running}
 	}
-	c.call = c.gateway.call(c.From, carry, func(a *command.Answer) {
+	c.call = c.room.call(c.From, carry, func(a *command.Answer) {
 		if delivery, _, err := command.Decode(a.Body); err == nil { // an empty body has none
 			c.deliver(delivery)
 		}
@@ -92,12 +103,12 @@ func (c *carrier) fetch(arrived uint64, running []uint64) {
 
 // carryEnds takes across the messages from this number on that end shipments.
 func (c *carrier) carryEnds(from uint64) {
-	c.call = c.gateway.call(c.From, &command.Carry{To: c.To, EndsFrom: from}, func(a *command.Answer) {
-		c.restsUntil = c.gateway.env.Now() + carrierRest
+	c.call = c.room.call(c.From, &command.Carry{To: c.To, EndsFrom: from}, func(a *command.Answer) {
+		c.restsUntil = c.room.env.Now() + carrierRest
 		decoded, _, _ := command.Decode(a.Body) // an empty body has none
 		if end, ok := decoded.(*command.Deliver); ok {
 			next := end.First + 1
-			c.call = c.gateway.call(c.To, end, func(*command.Answer) { c.carryEnds(next) })
+			c.call = c.room.call(c.To, end, func(*command.Answer) { c.carryEnds(next) })
 		}
 	})
 }

@@ -61,10 +61,10 @@ func (s *stockTable) currentPlan() *plan {
 	}
 	p.weighted = slices.DeleteFunc(p.weighted, func(k *stock) bool { return s.isOverdue(oldestPlenty, k) })
 	for _, k := range p.weighted {
-		k.isNear = s.gateway.links.Leads(k.shard)
+		k.isNear = s.room.links.Leads(k.shard)
 	}
 	weigh(p.weighted)
-	if s.gateway.cluster.View().IsLarge() {
+	if s.room.cluster.View().IsLarge() {
 		s.gatherFar()
 	}
 	p.weighted = slices.DeleteFunc(p.weighted, func(k *stock) bool { return k.weight == 0 })
@@ -142,7 +142,7 @@ func older(k, other *stock) *stock {
 
 // isOverdue reports whether one stock's jobs have waited far longer than another's.
 func (s *stockTable) isOverdue(k, other *stock) bool {
-	now := s.gateway.env.Now()
+	now := s.room.env.Now()
 	return now-k.since > 2*(now-other.since)+overdueAfter
 }
 
@@ -195,6 +195,11 @@ func (s *stockTable) moreUrgent(here *stock) (best *stock) {
 		}
 	}
 	return best
+}
+
+// hasMoreUrgentThan reports whether another shard has a higher priority than this one.
+func (s *stockTable) hasMoreUrgentThan(shard uint32) bool {
+	return s.moreUrgent(s.stocks[shard]) != nil
 }
 
 // after returns the stock for the next job of a worker on this shard, or nil. Workers

@@ -8,22 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 )
 
-// thirdLeader leads every third shard.
-type thirdLeader struct{ *halfLeader }
-
-func (thirdLeader) Leader(shard uint32) (topology.NodeID, bool) {
-	return topology.NodeID(shard%3 + 1), true
-}
-
 // fleet is the loops of one gateway, whose shards report what the test says.
 type fleet struct {
 	*stockTable
-	node *halfLeader
+	node *fakeNode
 	// on has each loop's shard.
 	on []uint32
 }
@@ -31,10 +23,9 @@ type fleet struct {
 const fleetShards, fleetLoops = 63, 4000
 
 func newFleet(members int, jobs func(shard uint32) uint64) *fleet {
-	node := &halfLeader{now: time.Hour, view: topology.NewView(&catalog.State{Members: make([]catalog.Member, members)})}
-	e := halfLeaderEnv{node: node}
-	g := New(e, link.NewForGateway(e, thirdLeader{node}), node, 0)
-	f := &fleet{stockTable: &stockTable{gateway: g, stocks: map[uint32]*stock{}, tours: tours{touredAt: 2 * time.Hour}}, node: node}
+	node, g := newFakeNode(3)
+	node.Catalog = topology.NewView(&catalog.State{Members: make([]catalog.Member, members)})
+	f := &fleet{stockTable: &stockTable{room: newStockRoom(g), stocks: map[uint32]*stock{}, tours: tours{touredAt: 2 * time.Hour}}, node: node}
 	f.on = slices.Repeat([]uint32{1}, fleetLoops)
 	for shard := range uint32(fleetShards) {
 		f.stock(shard).isCounted = true
@@ -117,7 +108,7 @@ func TestANodeWithoutWorkersGetsThemFromOthersAsItFallsBehind(t *testing.T) {
 func TestAFewOldJobsGetOneLoopBeforeManyNewOnes(t *testing.T) {
 	f := newFleet(3, func(uint32) uint64 { return 0 })
 	f.report(2, 5)
-	f.node.now += time.Second
+	f.node.Time += time.Second
 	f.report(0, 100_000)
 	f.on = slices.Repeat([]uint32{0}, fleetLoops)
 	var hinted []uint32
@@ -143,4 +134,19 @@ func TestALargeClustersGatewayGathersItsLoopsOnOneFarShard(t *testing.T) {
 	_, loops = f.settle()
 	require.Len(t, loops, 1)
 	require.Zero(t, loops[favourite], "all move on when the favourite runs low")
+}
+
+func TestAWorkerComesBackFromAFarShardHoweverLongItsJobWas(t *testing.T) {
+	node, g := newFakeNode(3)
+	node.Catalog = topology.NewView(&catalog.State{})
+	s := &stockTable{room: newStockRoom(g), stocks: map[uint32]*stock{}, tours: tours{touredAt: 2 * time.Hour}}
+	s.hear(1, 1000)
+	node.Time += time.Minute
+	s.hear(0, 1000)
+	kept := 0
+	for kept < rethinkEvery && s.keepsWorker(claimant{}, 1) {
+		kept++
+	}
+	require.Less(t, kept, rethinkEvery)
+	require.Zero(t, s.redirect(claimant{}, 1).Shard)
 }

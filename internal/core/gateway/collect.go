@@ -49,7 +49,7 @@ type collection struct {
 func (t *openTake) collects() bool { return t.Max > 1 && (t.Op == wire.OpIn || t.Op == wire.OpInp) }
 
 func (p *reservationPool) keepsComing(last time.Duration) bool {
-	return p.gateway.env.Now()-last < flowGap*p.gateway.cluster.View().TimeoutScale()
+	return p.room.env.Now()-last < flowGap*p.room.cluster.View().TimeoutScale()
 }
 
 func (p *reservationPool) noteMatch() {
@@ -57,7 +57,7 @@ func (p *reservationPool) noteMatch() {
 	if !c.active || !p.keepsComing(c.flowAt) {
 		c.flow = 0
 	}
-	c.flow, c.flowAt = c.flow+1, p.gateway.env.Now()
+	c.flow, c.flowAt = c.flow+1, p.room.env.Now()
 }
 
 // expectsMatch reports whether a probe of every shard would probably be wasted.
@@ -70,7 +70,7 @@ func (t *openTake) noteYield(shard uint32, taken, left uint64) {
 	if !t.collects() {
 		return
 	}
-	p := t.gateway.pools[t.queryKey()]
+	p := t.room.pools[t.queryKey()]
 	if p == nil || p.sources[shard] == nil {
 		return
 	}
@@ -92,7 +92,7 @@ func (t *openTake) noteYield(shard uint32, taken, left uint64) {
 
 func (p *reservationPool) countNear() (near uint64) {
 	for shard := range p.sources {
-		if p.gateway.links.Leads(shard) {
+		if p.room.links.Leads(shard) {
 			near++
 		}
 	}
@@ -102,7 +102,7 @@ func (p *reservationPool) countNear() (near uint64) {
 // endRests stocks the shards that have rested for long enough, or all if the near ones have run dry.
 func (p *reservationPool) endRests() {
 	c := &p.collection
-	for len(c.resting) > 0 && (p.gateway.env.Now() >= c.resting[0].restUntil || !p.keepsComing(c.nearAt)) {
+	for len(c.resting) > 0 && (p.room.env.Now() >= c.resting[0].restUntil || !p.keepsComing(c.nearAt)) {
 		p.stocked, c.resting = append(p.stocked, c.resting[0]), c.resting[1:]
 	}
 }

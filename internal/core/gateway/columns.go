@@ -29,7 +29,7 @@ func (r *router) checkColumns(batch []byte, scratch []tuple.Field) (first []tupl
 
 // transpose turns a run into columns if that pays. Delayed tuples are stored as rows anyway.
 func (r *router) transpose(run *command.Run) {
-	p := r.preparer
+	p := r.checker
 	if run.Count < uint32(p.transposer.LeastTuples()) || run.Schedule.DelayMillis > 0 || run.Schedule.Member || tuple.StartsWithColumns(run.Tuples) {
 		return
 	}

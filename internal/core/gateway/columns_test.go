@@ -20,7 +20,7 @@ func TestShardsGetColumnsThatHaveBeenChecked(t *testing.T) {
 	}
 	block, _ := new(tuple.Transposer).Append(nil, rows)
 	route := func(tuples []byte) ([]byte, error) {
-		p := &preparer{view: topology.NewView(&catalog.State{Shards: 8, ClusterVersion: wire.LatestVersion})}
+		p := newPreparer(oneRoom{New: func() operation { return new(out) }}, topology.NewView(&catalog.State{Shards: 8, ClusterVersion: wire.LatestVersion}))
 		r, err := p.prepare(&wire.Request{Op: wire.OpOut, Tuples: tuples}, tuple.Placement{Space: 1, Shards: 8})
 		if err != nil {
 			return nil, err

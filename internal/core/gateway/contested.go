@@ -30,7 +30,7 @@ type contest struct {
 
 // contend follows the sight of a match.
 func (o *update) contend() {
-	g := o.gateway
+	g := o.room
 	if o.sightings++; o.sightings == 1 || o.contest == nil && g.contests == mostContests {
 		return
 	}
@@ -61,7 +61,7 @@ func (o *update) contend() {
 }
 
 func (o *update) endContest() {
-	g, c := o.gateway, o.contest
+	g, c := o.room, o.contest
 	if c == nil {
 		return
 	}

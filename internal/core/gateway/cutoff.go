@@ -58,9 +58,7 @@ func (g *Gateway) cutOffAfter() time.Duration { return cutOffAfter * g.cluster.V
 func (r *Request) isStranded() bool {
 	links, after := r.gateway.links, r.gateway.cutOffAfter()
 	isSilent := func(shard uint32) bool { return links.Silence(shard) >= after }
-	switch r.operation.(type) {
-	case *openTake, *openRead:
-	default:
+	if _, ok := r.operation.(openRequest); !ok {
 		return r.waitsFor(isSilent)
 	}
 	lead := 0

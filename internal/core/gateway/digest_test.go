@@ -20,9 +20,9 @@ import (
 func digestsIn(t *testing.T, target uint64, request wire.Request) []uint64 {
 	spaces := []catalog.Space{{ID: 1, Name: "default"}, {ID: target, Name: "to"}}
 	request.Space, request.Name = 1, "n"
-	r := Prepare(&request, topology.NewView(&catalog.State{Shards: 64, Spaces: spaces}))
-	require.NotZero(t, r.digest, "%+v", r.operation)
-	return append([]uint64{r.digest}, r.otherDigests...)
+	r := loneGateway().Prepare(&request, topology.NewView(&catalog.State{Shards: 64, Spaces: spaces}))
+	require.NotZero(t, r.KnownDigests()[0], "%+v", r.Operation())
+	return r.KnownDigests()
 }
 
 func digestOf(t *testing.T, request wire.Request) uint64 {
@@ -96,8 +96,8 @@ func TestARequestWithANaNCanBeRepeatedInAnotherLanguage(t *testing.T) {
 		named := request(math.Float64frombits(bits))
 		named.Space, named.Name = 1, "n"
 		state := catalog.State{Shards: 64, Spaces: []catalog.Space{{ID: 1, Name: "default"}}, ClusterVersion: wire.Version5}
-		r := Prepare(&named, topology.NewView(&state))
-		return append([]uint64{r.digest}, r.otherDigests...)
+		r := loneGateway().Prepare(&named, topology.NewView(&state))
+		return r.KnownDigests()
 	}
 	for _, request := range []func(float64) wire.Request{
 		func(nan float64) wire.Request { return wire.Request{Op: wire.OpOut, Tuples: encode("a", 1, nan)} },

@@ -75,12 +75,12 @@ func (o *spaceDrop) endSpace(target admin.Space) {
 			o.fail(o.inDoubt(err))
 		default:
 			o.mayHaveRun = true
-			g.callAllShards(&command.Drop{Space: target.ID}, o.call, forget)
+			callAllShards(g, &command.Drop{Space: target.ID}, o.call, forget)
 		}
 	})
 }
 
-func (g *Gateway) callAllShards(c command.Command, call func(uint32, command.Command, link.Handler), done func()) {
+func callAllShards(g *Gateway, c command.Command, call func(uint32, command.Command, link.Handler), done func()) {
 	pending := g.cluster.View().Shards
 	for shard := range pending {
 		call(shard, c, func(*command.Answer) {
@@ -93,7 +93,7 @@ func (g *Gateway) callAllShards(c command.Command, call func(uint32, command.Com
 }
 
 // resumeDrops takes up one noted drop at a time. One that is still running loses nothing by that.
-func (g *Gateway) resumeDrops() {
+func (g *manageRoom) resumeDrops() {
 	view := g.cluster.View()
 	if g.ticks%resumeDropsEvery != 0 || g.resumingDrop || view == nil || !g.links.Leads(0) {
 		return
@@ -107,7 +107,7 @@ func (g *Gateway) resumeDrops() {
 		}
 		g.resumingDrop = true
 		call := func(shard uint32, c command.Command, handler link.Handler) { g.links.Call(shard, c, handler) }
-		g.callAllShards(&command.Drop{Space: id}, call, func() {
+		callAllShards(g.Gateway, &command.Drop{Space: id}, call, func() {
 			body, _ := json.Marshal(admin.Space{ID: id}) // plain data
 			g.cluster.Admin(note.Value, body, func([]byte, error) { g.resumingDrop = false })
 		})

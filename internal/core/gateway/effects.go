@@ -5,15 +5,31 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
+// effectChecker is the memory that one goroutine at a time reuses to check patterns, tuples and updates.
+type effectChecker struct {
+	routes
+	lastKeepBest checkedUpdate
+	transposer   tuple.Transposer
+	blocks       []byte
+}
+
+func newEffectChecker() effectChecker {
+	return effectChecker{transposer: tuple.Transposer{Eager: threshold.Small}}
+}
+
+// forgetRoutes is for when the spaces may have changed.
+func (p *effectChecker) forgetRoutes() { p.routes, p.lastKeepBest = routes{}, checkedUpdate{} }
+
 // router checks tuples and updates, and gathers them into one parcel for each shard.
 type router struct {
-	preparer  *preparer
+	checker   *effectChecker
 	placement *tuple.Placement
 	// parcels are those of the effects that are being routed. Their spare room, and that of
 	// firstRuns, serves the next effects, so that a batch needs few allocations.
@@ -32,8 +48,31 @@ type router struct {
 	fanIns     fanIns
 }
 
-func (r *Request) newRouter(p *preparer) router {
-	return router{preparer: p, placement: &r.placement, room: limits.RequestBytes - r.effectBytes()}
+// newRouter returns the router for one request, whose tuples and updates have effectBytes.
+func (p *effectChecker) newRouter(placement *tuple.Placement, effectBytes int) router {
+	return router{checker: p, placement: placement, room: limits.RequestBytes - effectBytes}
+}
+
+// useMemory has the router fill the spare room of two empty slices before it allocates.
+func (r *router) useMemory(parcels []command.Parcel, runs []command.Run) {
+	r.parcels, r.firstRuns = parcels, runs
+}
+
+// Runs counts those of all effects so far.
+func (r *router) Runs() int { return r.runs }
+
+// HasSchedule reports whether any tuples so far have had a priority or a delay.
+func (r *router) HasSchedule() bool { return r.scheduled }
+
+// lastJobShard returns the shard of the latest group's last job, if the effects have had a group.
+func (r *router) lastJobShard() (shard uint32, ok bool) {
+	return r.fanIns.open.Shard, r.fanIns.open.ID != 0
+}
+
+// routeFinish is route for the effects of a finish. The secret of one of its claims makes the IDs of its groups unique.
+func (r *router) routeFinish(secret uint64, tuples []byte, updates []wire.Update) ([]command.Parcel, error) {
+	r.fanIns = fanIns{seed: secret}
+	return r.route(tuples, updates)
 }
 
 type lastRun struct {
@@ -73,7 +112,7 @@ func (r *router) checkOperands(u *wire.Update) (to *route, err error) {
 			size = len(rest)
 		}
 		one.Operand, rest = rest[:size], rest[size:]
-		if to, err = r.preparer.checkEffect(&one, r.placement); err != nil {
+		if to, err = r.checker.checkEffect(&one, r.placement); err != nil {
 			return nil, err
 		}
 		// An add's amounts are alike only if they are equal.

@@ -34,7 +34,7 @@ func (t *openTake) offerUnlessMembers(next wire.Attempt) {
 	t.keepsArea = true
 	t.call(next.Shard, &command.FindNotes{Space: t.Space}, func(a *command.Answer) {
 		if t.keepsArea = a.Outcome.Status != command.None; t.keepsArea {
-			t.gateway.decline(next)
+			t.room.decline(next)
 			t.changeArea()
 		} else {
 			t.sendOffer(next)

@@ -36,7 +36,7 @@ type headStarts [4096]uint32
 const skipTurnOneIn = 64
 
 // nextHeadStart returns the index of the shard that a new pool asks alone, if there is one.
-func (g *Gateway) nextHeadStart(key queryKey, shards []uint32) (index int, ok bool) {
+func (g *takeRoom) nextHeadStart(key queryKey, shards []uint32) (index int, ok bool) {
 	turn := &g.headStarts[(xxhash.Sum64String(key.pattern)+key.space)%uint64(len(g.headStarts))]
 	random := g.env.Random()
 	if *turn == 0 {
@@ -56,7 +56,7 @@ func (u *unexplored) width() int { return min(firstWidth+fanGrowth*u.misses, u.w
 
 func (p *reservationPool) startExploring() {
 	u, shards := &p.unexplored, p.span.Shards()
-	if i, ok := p.gateway.nextHeadStart(p.key, shards); ok {
+	if i, ok := p.room.nextHeadStart(p.key, shards); ok {
 		p.askFirst(shards[i : i+1])
 		u.headStart, shards = true, slices.Concat(shards[:i], shards[i+1:])
 	}
@@ -69,17 +69,17 @@ func (p *reservationPool) startExploring() {
 // leaveToExplore sets the shards that the pool has yet to ask.
 func (p *reservationPool) leaveToExplore(shards []uint32) {
 	u := &p.unexplored
-	u.widest = p.gateway.widest(len(p.key.pattern), p.span.Len())
+	u.widest = p.room.widest(len(p.key.pattern), p.span.Len())
 	u.asksAll = p.span.Len() <= widthFor(len(p.key.pattern))
 	if u.asksAll || len(shards) == 0 {
 		u.shards = shards
 		return
 	}
 	// Gateways begin at different shards, so that their takers do not meet.
-	first := p.gateway.env.Random() % uint64(len(shards))
+	first := p.room.env.Random() % uint64(len(shards))
 	var near, far []uint32
 	for _, shard := range slices.Concat(shards[first:], shards[:first]) {
-		if p.gateway.links.Leads(shard) {
+		if p.room.links.Leads(shard) {
 			near = append(near, shard)
 		} else {
 			far = append(far, shard)

@@ -83,11 +83,10 @@ func TestEachOfManyGatewaysWatchesFewShardsAtOnceAndAllInTurn(t *testing.T) {
 		members[i] = catalog.Member{ID: uint64(i + 1), Addr: fmt.Sprint("host", i, ":7400"), State: catalog.Active}
 	}
 	r.showCatalog(members)
-	r.connect(1).send(wire.Request{Op: wire.OpClaim, Pattern: anyJob})
-	table := r.gateway.stockTables[queryKey{space: 1, pattern: string(anyJob)}]
+	w := r.connect(1)
 	var watches []*leaderCall
 	for len(watches) < manyShards {
-		table.uses++
+		w.send(wire.Request{Op: wire.OpClaim, Pattern: anyJob})
 		r.pass(stockTick)
 		for _, call := range r.takeCalls() {
 			if _, ok := call.command.(*command.Supply); ok {
@@ -133,9 +132,13 @@ func TestAHeadStartKeepsATakeFromNoOtherShard(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, wire.LatestVersion)
-			for i := range r.gateway.headStarts {
-				r.gateway.headStarts[i] = 1
-			}
+			// A pattern's first pool gives no head start.
+			earlier := r.connect(2)
+			earlier.send(wire.Request{Op: wire.OpIn, Pattern: encode(tuple.Any, 1)})
+			earlier.cancel()
+			r.pass(10 * time.Second)
+			r.takeCalls()
+
 			r.connect(1).send(wire.Request{Op: wire.OpIn, Pattern: encode(tuple.Any, 1)})
 			_, first := expectCall[*command.Reserve](r)
 			r.expectNoCall()

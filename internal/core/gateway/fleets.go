@@ -51,24 +51,24 @@ func (f fleets) of(space uint64, pattern []byte) *admin.SlotUse {
 	return f[key]
 }
 
-func (c *Client) hearSlotReport(r *wire.Request) {
+func (g *inspectRoom) hearSlotReport(c *Client, r *wire.Request) {
 	const steps = 1024 // Sums of such fractions are exact.
-	loop := reportedLoop{heardAt: c.gateway.env.Now()}
+	loop := reportedLoop{heardAt: g.env.Now()}
 	if wire.Decode(r.Body, &loop.SlotReport) != nil || !(0 <= loop.Busy && loop.Busy <= loop.Slots && loop.Slots <= math.MaxUint32) {
 		return
 	}
 	loop.Slots, loop.Busy = math.Round(loop.Slots*steps)/steps, math.Round(loop.Busy*steps)/steps
-	if i := slices.IndexFunc(c.loops, func(known reportedLoop) bool { return known.Loop == loop.Loop }); i >= 0 {
-		c.loops[i].count(-1)
-		known := c.loops[i].frozenMillis
+	if i := slices.IndexFunc(g.loops[c], func(known reportedLoop) bool { return known.Loop == loop.Loop }); i >= 0 {
+		g.loops[c][i].count(-1)
+		known := g.loops[c][i].frozenMillis
 		if known > 0 {
-			known += uint64(c.loops[i].Slots * float64(max(loop.heardAt-c.loops[i].heardAt-frozenAfter, 0).Milliseconds()))
+			known += uint64(g.loops[c][i].Slots * float64(max(loop.heardAt-g.loops[c][i].heardAt-frozenAfter, 0).Milliseconds()))
 		}
 		repeated := min(known, loop.WastedMillis)
 		loop.WastedMillis, loop.frozenMillis = loop.WastedMillis-repeated, known-repeated
-		c.loops = slices.Delete(c.loops, i, i+1)
+		g.loops[c] = slices.Delete(g.loops[c], i, i+1)
 	}
-	if loop.fleet = c.gateway.fleets.of(r.Space, r.Pattern); loop.fleet == nil || len(c.loops) == mostLoopsOfClient {
+	if loop.fleet = g.fleets.of(r.Space, r.Pattern); loop.fleet == nil || len(g.loops[c]) == mostLoopsOfClient {
 		return
 	}
 	if loop.fleet.WastedMillis += loop.WastedMillis; loop.IsFirst {
@@ -79,15 +79,15 @@ func (c *Client) hearSlotReport(r *wire.Request) {
 		return
 	}
 	loop.count(1)
-	c.loops = append(c.loops, loop)
+	g.loops[c] = append(g.loops[c], loop)
 	heardAt := loop.heardAt
-	c.gateway.after(frozenAfter, func() { c.freezeLoops(heardAt) })
+	g.after(frozenAfter, func() { g.freezeLoops(c, heardAt) })
 }
 
 // freezeLoops takes the runs of the loops that have not reported since then for lost, and their slots for idle.
-func (c *Client) freezeLoops(heardAt time.Duration) {
-	for i := range c.loops {
-		if loop := &c.loops[i]; loop.heardAt == heardAt && loop.Busy > 0 {
+func (g *inspectRoom) freezeLoops(c *Client, heardAt time.Duration) {
+	for i := range g.loops[c] {
+		if loop := &g.loops[c][i]; loop.heardAt == heardAt && loop.Busy > 0 {
 			lost := loop.RunningMillis + uint64(loop.Busy*float64(frozenAfter.Milliseconds()))
 			loop.fleet.Add(admin.SlotUse{BusySlots: -loop.Busy, WastedMillis: lost})
 			loop.Busy, loop.RunningMillis, loop.frozenMillis = 0, 0, lost
@@ -96,17 +96,17 @@ func (c *Client) freezeLoops(heardAt time.Duration) {
 }
 
 // forgetLoops takes a closed connection's loops for dead, unless it was told to move. Then they report to another node.
-func (c *Client) forgetLoops() {
-	for _, loop := range c.loops {
-		if loop.count(-1); c.closedAt >= c.mayLeaveUntil {
+func (g *inspectRoom) forgetLoops(c *Client) {
+	for _, loop := range g.loops[c] {
+		if loop.count(-1); !c.wasSentAway() {
 			loop.fleet.Add(admin.SlotUse{Left: 1, WastedMillis: loop.RunningMillis})
 		}
 	}
-	c.loops = nil
+	delete(g.loops, c)
 }
 
 // Fleets returns this gateway's share of each.
-func (g *Gateway) Fleets() []admin.Fleet {
+func (g *inspectRoom) Fleets() []admin.Fleet {
 	own := map[queryKey]admin.Fleet{}
 	for key, use := range g.fleets {
 		own[key] = admin.Fleet{Space: key.space, Pattern: []byte(key.pattern), SlotUse: *use}

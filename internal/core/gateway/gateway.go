@@ -4,197 +4,147 @@
 // A gateway keeps nothing that matters: a client may send its unanswered requests to
 // any other, and gets the same answers.
 //
-// Prepare checks a request and gives it an operation (operation.go), which runs in the client's slot.
-// Operations share what they can: reads (reads.go), commands that end claims (merge.go), reservations
-// (pool.go) and probes (probe.go). Clients take turns at costly requests (shares.go).
+// Package kernel has the clients, their slots and admission. Each feature is a room around it, a package
+// that owns its state and imports no other feature. This package only wires them together, in a fixed
+// order. docs/internals/architecture.md lists the rooms, and says how to add an operation.
 package gateway
 
 import (
 	"cmp"
-	"container/list"
-	"sync/atomic"
-	"time"
 
 	"github.com/shardline/shardline/internal/core/env"
-	"github.com/shardline/shardline/internal/core/gateway/scout"
-	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/link"
-	"github.com/shardline/shardline/internal/core/probe"
-	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// Conn is a client's connection.
-type Conn interface {
-	// Reply is called on the loop. It never blocks, and may keep the reply's slices, which never change.
-	Reply(to *wire.Request, reply *wire.Reply)
+// Whole is the clients of one node. Its methods are called on the loop, unless they say otherwise.
+type Whole struct {
+	*Gateway
+	wiring wiring
 }
 
-// Cluster is what a gateway needs of the cluster. *cluster.Cluster is one.
-type Cluster interface {
-	Self() topology.NodeID
-	View() *topology.View
-	Unheard() map[topology.NodeID]string
-	Sync(done func(error))
-	Admin(command string, body []byte, done func(reply []byte, err error))
-}
-
-// Gateway is the clients of one node. Its methods are called on the loop.
-type Gateway struct {
-	env     env.Env
-	links   *link.Links
-	cluster Cluster
-	spans   *span.Cache
-	// stripes say where the outs of wide bags go next.
-	stripes map[stripeKey]*stripe
-	// memory is the core's.
-	memory int
-	// maxStuckBytes bounds the tuples that are held for shards that do not answer.
-	maxStuckBytes int
-	// These are the memory of reads and takes (account.go), of their pools and probes (places.go), of the
-	// calls of costly requests (shares.go) and of stock tables.
-	requests account
-	places   places
-	fanned   fanned
-	stocked  account
-	// heavyClients counts those that may be refused for the sake of requests.
-	heavyClients int
-
-	clients list.List
-	pools   map[queryKey]*reservationPool
-	probes  map[queryKey]*probeQueue
-	unrest  probe.Unrest
-	starved map[queryKey]bool
-	scouts  *scout.Scouts
-	// contests counts the updates that queue among takers.
-	contests     int
-	stockTables  map[queryKey]*stockTable
-	headStarts   headStarts
-	backlogLimit int
-	// watchingTables counts the stock tables that watch for urgent jobs.
-	watchingTables int
-	reads          reads
-	pulls          pulls
-	merger         merger
-	lingering      lingering
-	prechecks      precheckRate
-	shares         [costlyKinds]share
-	// holdings are by shard, and lastConnection is the latest ID that one of their clients got.
-	holdings []*holdings
-	// listedClaims counts those that clients have brought, and that are yet to be reported.
-	listedClaims   int
-	lastConnection uint64
-	// topMerges are the answers to large tops that are yet to be merged.
-	topMerges    []topMerge
-	directory    directory
-	rush         rush
-	fleets       fleets
-	outlooks     outlooks
-	surveys      map[uint64]*survey
-	undos        adoptedUndos
-	resumingDrop bool
-	acceptTime   acceptTime
-	cutOff       cutOffWatch
-	carriers     []*carrier
-	// standbys are in the order in which their clients are sent elsewhere, as one was at standbyMovedAt.
-	standbys       []*standby
-	standbyMovedAt time.Duration
-	// timers maps a count of ticks to what is due then.
-	timers map[uint64][]func()
-	ticks  uint64
-	// members is the size of the cluster at the last tick.
-	members int
-	// heardAt is when another node was last heard from.
-	heardAt atomic.Int64
-	movedAt time.Duration
-	// attemptsKeptAt is when keepAttempts last ran.
-	attemptsKeptAt time.Duration
-	// lastWaitPoll is when the latest of the waits that are pausing will look again.
-	lastWaitPoll time.Duration
-	// earlyPollsUntil is how far ahead the allowance for the early looks of waits is spent.
-	earlyPollsUntil time.Duration
-	reply           wire.Reply
-
-	// Stats counts what the gateway has done.
-	Stats Stats
-}
-
-// Stats are counters since the node started, except for Clients.
-type Stats struct {
-	Clients int
-	// Requests is indexed by wire.Op.
-	Requests [wire.LastOp + 1]uint64
-	Errors   uint64
-}
-
-// New returns a gateway with no clients. memoryBytes is 1 GiB if it is zero. Copies of tuples may use a sixty-fourth of it, and memory.go has the other shares.
-func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
-	memory := int(cmp.Or(memoryBytes, 1<<30))
-	g := &Gateway{
-		env: e, links: links, cluster: c, spans: span.NewCache(links), memory: memory,
-		pools: map[queryKey]*reservationPool{}, probes: map[queryKey]*probeQueue{}, starved: map[queryKey]bool{}, stockTables: map[queryKey]*stockTable{},
-		merger: merger{open: map[mergeKey]*settleCall{}}, timers: map[uint64][]func(){},
-		fleets: fleets{}, directory: directory{workers: map[uint64]*knownClient{}}, surveys: map[uint64]*survey{}, undos: adoptedUndos{},
-	}
-	g.scouts = g.newScouts()
-	g.NoteFreeMemory(memory)
-	g.places.queueLimit = queuedTurns * (memory / 4)
-	g.reads, links.OnMemo, links.OnStall = newReads(g, memory/64), g.receiveMemo, g.startCarrier
-	links.OnOverdue = g.carryOverdue
+// New returns a gateway with no clients. memoryBytes is 1 GiB if it is zero.
+func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Whole {
+	g := new(Whole)
+	w := &g.wiring
+	k := newKernel(e, links, c, int(cmp.Or(memoryBytes, 1<<30)), w)
+	g.Gateway = k
+	w.prober = newProber(k, func(key queryKey) bool { return w.take.hasPlacedPool(key) })
+	w.stock = newStockRoom(k)
+	w.reads = newReads(k, w.prober)
+	w.put = newPutRoom(k)
+	w.inspect = newInspectRoom(k, func(key queryKey) bool { return w.take.hasPool(key) })
+	w.take = newTakeRoom(k, w.prober, w.stock, w.inspect)
+	w.finish = newFinishRoom(k, w.reads, w.stock)
+	w.query = newQueryRoom(k)
+	w.watch = newWatchRoom(k)
+	w.campaign = newWaitRoom(k, w.prober)
+	w.manage = newManageRoom(k)
+	w.carry = newCarryRoom(k)
+	links.OnMemo, links.OnStall, links.OnOverdue = w.inspect.receiveMemo, w.carry.startCarrier, w.carry.carryOverdue
 	return g
 }
 
-// call makes a call for the gateway itself, not for one request.
-func (g *Gateway) call(shard uint32, c command.Command, handler link.Handler) *link.Call {
-	return g.links.Call(shard, c, handler)
-}
-
-func (g *Gateway) clusterVersion() uint32 { return g.cluster.View().ClusterVersion }
-
-// Sync calls done once the view is as new as the catalog was at this call.
-func (g *Gateway) Sync(done func(error)) { g.cluster.Sync(done) }
-
-// HeardFromPeer notes that this node is not cut off from all others. It is safe from
-// any goroutine.
-func (g *Gateway) HeardFromPeer() { g.heardAt.Store(int64(g.env.Now())) }
-
 // Flush ends the gateway's turn. If it reports more, the next should not wait for an event.
-func (g *Gateway) Flush() (more bool) {
-	g.reads.flush()
-	g.flushSettles()
+func (g *Whole) Flush() (more bool) {
+	w := &g.wiring
+	w.reads.flush()
+	w.finish.flushSettles()
+	w.query.mergeTops()
 	g.flushShares()
-	g.flushWatches()
+	w.watch.flushWatches()
 	g.places.flush(g.env.Now())
-	return len(g.topMerges) > 0
+	return w.query.isMerging()
 }
 
 // Tick runs the gateway's timers.
-func (g *Gateway) Tick() {
-	g.ticks++
-	g.members = g.cluster.View().MemberCount()
-	due := g.timers[g.ticks]
-	delete(g.timers, g.ticks)
-	for _, run := range due {
-		run()
-	}
-	g.spans.Tick()
-	g.places.tick(g.env.Now())
-	g.reweighFanned()
-	g.reads.tick()
-	g.prechecks.tick()
-	g.lingering.tick()
-	g.tickHoldings()
-	g.resumeDrops()
-	g.keepAttempts()
-	g.moveStuckClients()
-	g.moveAStandby()
-	g.tickCarriers()
+func (g *Whole) Tick() {
+	w := &g.wiring
+	g.startTick()
+	w.reads.tick()
+	w.finish.tick()
+	g.leases.tickHoldings()
+	w.manage.resumeDrops()
+	w.take.keepAttempts()
+	g.moveClients()
+	w.carry.tickCarriers()
 	g.watchForCutOff()
 }
 
-// after runs f once about d has passed, and no sooner than the next tick.
-func (g *Gateway) after(d time.Duration, f func()) {
-	due := g.ticks + uint64(max(1, d/env.TickInterval))
-	g.timers[due] = append(g.timers[due], f)
+// IsUndoing reports whether the gateway carries on with the undo of a client that has left.
+func (g *Whole) IsUndoing() bool { return g.wiring.take.isUndoing() }
+
+// Fleets returns this gateway's share of each.
+func (g *Whole) Fleets() []admin.Fleet { return g.wiring.inspect.Fleets() }
+
+// ListLedBags adds up the bags of the shards that this node leads, which takes no message to another. It calls done once.
+func (g *Whole) ListLedBags(done func(admin.Bags)) { g.wiring.inspect.ListLedBags(done) }
+
+// wiring has the rooms, and passes the kernel's questions on to them.
+type wiring struct {
+	// Other rooms use these three.
+	prober *prober
+	stock  *stockRoom
+	reads  *reads
+
+	put      *putRoom
+	take     *takeRoom
+	finish   *finishRoom
+	query    *queryRoom
+	watch    *watchRoom
+	campaign *waitRoom
+	manage   *manageRoom
+	inspect  *inspectRoom
+	carry    *carryRoom
+}
+
+// operationFor says which room serves each request.
+func (w *wiring) operationFor(r *wire.Request, isDirected bool, view *topology.View) operation {
+	switch r.Op {
+	case wire.OpOut:
+		return w.put.operationFor()
+	case wire.OpFinish, wire.OpRelease, wire.OpFail, wire.OpSettle, wire.OpRenew, wire.OpAnnounce:
+		return w.finish.operationFor(r.Op)
+	case wire.OpRd, wire.OpRdp:
+		return w.reads.operationFor(isDirected)
+	case wire.OpCount, wire.OpScan, wire.OpTop:
+		return w.query.operationFor(r.Op)
+	case wire.OpWatch:
+		return w.watch.operationFor()
+	case wire.OpWait, wire.OpLinkStage:
+		return w.campaign.operationFor(r)
+	case wire.OpHeld:
+		return w.inspect.operationFor(r.Op)
+	case wire.OpSpace, wire.OpBag, wire.OpSetBag, wire.OpAdmin:
+		if r.Op == wire.OpAdmin && r.Name == admin.ListBags {
+			return w.inspect.operationFor(r.Op)
+		}
+		return w.manage.operationFor(r)
+	default:
+		if r.Op.IsOfValues() || r.Op == wire.OpGetState {
+			return valueOperation(r.Op)
+		}
+		if o := bulkOperationFor(r, view); o != nil {
+			return o
+		}
+		return w.take.operationFor(r, isDirected)
+	}
+}
+
+func (w *wiring) prepared(p *preparer, r *Request) (*Request, error) { return p.withRecovery(r) }
+
+func (w *wiring) isAwaited(key queryKey) bool {
+	return w.take.hasPool(key) || w.prober.awaitsMatch(key)
+}
+
+func (w *wiring) connected(hello *wire.Hello) { w.inspect.greet(hello) }
+
+func (w *wiring) closed(c *Client) { w.inspect.seeOff(c) }
+
+func (w *wiring) hearSlotReport(c *Client, r *wire.Request) { w.inspect.hearSlotReport(c, r) }
+
+func (w *wiring) readFor(claimed *Request) (*Request, *wire.Reply) {
+	return w.reads.readFor(claimed)
 }

@@ -64,8 +64,8 @@ func (o *settle) checkLoneGroup(p *preparer) error {
 	if err := o.checkSize(); err != nil {
 		return err
 	}
-	r := o.newRouter(p)
-	r.parcels, r.firstRuns = lone.parcels[:0], lone.run[:0]
+	r := p.newRouter(&o.placement, o.effectBytes())
+	r.useMemory(lone.parcels[:0], lone.run[:0])
 	effects, err := r.checkGroup(&lone.asked[0], o.Tuples, o.Updates)
 	if lone.asked[0].Ending == wire.EndRelease && o.Streak != 0 {
 		lone.asked[0].Ending, lone.asked[0].Error = wire.EndPassOver, command.EncodePassOver(o.Streak, o.Stamp)
@@ -85,8 +85,8 @@ func (o *settle) checkGroups(p *preparer) error {
 	}
 	count := len(o.Groups)
 	o.shard, o.groups = o.Shard, make([]group, 0, count)
-	r := o.newRouter(p)
-	r.parcels, r.firstRuns = make([]command.Parcel, 0, count+len(o.Updates)), make([]command.Run, 0, count)
+	r := p.newRouter(&o.placement, o.effectBytes())
+	r.useMemory(make([]command.Parcel, 0, count+len(o.Updates)), make([]command.Run, 0, count))
 	tuples, updates := o.Tuples, o.Updates
 	for i := range o.Groups {
 		asked := &o.Groups[i]
@@ -147,6 +147,5 @@ func (r *router) checkGroup(g *wire.Group, tuples []byte, updates []wire.Update)
 			return nil, errcode.New(errcode.Invalid, "a finish's updates must be unable to fail: add, set or keep-best, with an initial tuple")
 		}
 	}
-	r.fanIns = fanIns{seed: g.Claims[0]}
-	return r.route(tuples, updates)
+	return r.routeFinish(g.Claims[0], tuples, updates)
 }

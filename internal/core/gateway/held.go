@@ -16,6 +16,7 @@ const namingTimeout = time.Second
 // heldList fills one page with the claims on the shards of its walk.
 type heldList struct {
 	readOnly
+	room *inspectRoom
 	// The walk's shard is being listed, from after.
 	walk  walk
 	after command.HeldCursor
@@ -49,12 +50,12 @@ func (o *heldList) findPage() {
 	o.walk.start(errHeldCursor, o.askShard)
 }
 
-func (o *heldList) room() uint32 {
+func (o *heldList) jobsLeft() uint32 {
 	return min(cmp.Or(o.Max, limits.BatchHeld), limits.BatchHeld) - uint32(len(o.jobs))
 }
 
 func (o *heldList) askShard() {
-	o.call(o.walk.shard, &command.Held{Query: o.query(), After: o.after, Max: o.room()}, func(a *command.Answer) {
+	o.call(o.walk.shard, &command.Held{Query: o.query(), After: o.after, Max: o.jobsLeft()}, func(a *command.Answer) {
 		if a.Outcome.Status != command.Done {
 			o.conclude(0, &a.Outcome)
 			return
@@ -79,7 +80,7 @@ func (o *heldList) goOn(cursor []byte, more bool) {
 	switch {
 	case !more:
 		o.nameWorkers()
-	case o.room() == 0 || len(o.page.Tuples) >= limits.BatchBytes || o.gateway.env.Now() >= o.endBy:
+	case o.jobsLeft() == 0 || len(o.page.Tuples) >= limits.BatchBytes || o.gateway.env.Now() >= o.endBy:
 		o.page.Cursor = clientCursor(o.walk.shard, cursor)
 		o.nameWorkers()
 	default:
@@ -88,7 +89,7 @@ func (o *heldList) goOn(cursor []byte, more bool) {
 }
 
 func (o *heldList) nameWorkers() {
-	o.gateway.survey(question{Clients: clientsOf(o.jobs)}, namingTimeout, func(found *findings) {
+	o.room.survey(question{Clients: clientsOf(o.jobs)}, namingTimeout, func(found *findings) {
 		found.isWhole = found.isWhole || o.Check // With Check, a worker counts as gone unless a node has said that it is connected.
 		for _, job := range o.jobs {
 			o.page.Held = append(o.page.Held, found.describe(job.Holding, job.Client))

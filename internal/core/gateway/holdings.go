@@ -15,7 +15,7 @@ import (
 
 // holding is the claims of one connection on one shard.
 type holding struct {
-	client *Client
+	client *holder
 	claims claimSet
 	// untold are claims that must be reported, in order. With isUntold, all must.
 	untold   []uint64
@@ -35,7 +35,7 @@ type freshClaims struct {
 
 // holdings are those of one shard.
 type holdings struct {
-	gateway      *Gateway
+	keeper       *leaseKeeper
 	shard        uint32
 	byConnection map[uint64]*holding
 	// fresh wait for a while, since most jobs of a fast campaign end before they need a report.
@@ -47,17 +47,17 @@ type holdings struct {
 	reporter
 }
 
-func (g *Gateway) holdingsOn(shard uint32) *holdings {
+func (g *leaseKeeper) holdingsOn(shard uint32) *holdings {
 	for next := uint32(len(g.holdings)); next <= shard; next++ {
-		g.holdings = append(g.holdings, &holdings{gateway: g, shard: next, byConnection: map[uint64]*holding{}})
+		g.holdings = append(g.holdings, &holdings{keeper: g, shard: next, byConnection: map[uint64]*holding{}})
 	}
 	return g.holdings[shard]
 }
 
 // of returns a client's holding, which it may have to make.
-func (s *holdings) of(c *Client) *holding {
+func (s *holdings) of(c *holder) *holding {
 	if c.connection == 0 {
-		c.connection = s.gateway.newConnectionID()
+		c.connection = s.keeper.newConnectionID()
 	}
 	h := s.byConnection[c.connection]
 	if h == nil {
@@ -69,7 +69,7 @@ func (s *holdings) of(c *Client) *holding {
 }
 
 // newConnectionID counts up from a random start, so that no other gateway has the same IDs.
-func (g *Gateway) newConnectionID() uint64 {
+func (g *leaseKeeper) newConnectionID() uint64 {
 	if g.lastConnection == 0 {
 		g.lastConnection = g.env.Random()>>1 | 1
 	}
@@ -78,14 +78,14 @@ func (g *Gateway) newConnectionID() uint64 {
 }
 
 // addWon holds the claims of one outcome. The client may have gone.
-func (s *holdings) addWon(c *Client, first, count uint64, isFirstCopy bool) {
+func (s *holdings) addWon(c *holder, first, count uint64, isFirstCopy bool) {
 	h, source := s.of(c), command.ClaimRetried
 	if isFirstCopy {
 		source = command.ClaimKnown
 	}
 	h.claims.add(first, count, source)
 	if c.isOpen() {
-		s.fresh = append(s.fresh, freshClaims{h, first, count, s.gateway.env.Now()})
+		s.fresh = append(s.fresh, freshClaims{h, first, count, s.keeper.env.Now()})
 		return
 	}
 	for i := range count {
@@ -94,10 +94,10 @@ func (s *holdings) addWon(c *Client, first, count uint64, isFirstCopy bool) {
 	s.enqueue(h)
 }
 
-func (s *holdings) addListed(c *Client, secrets []uint64) {
+func (s *holdings) addListed(c *holder, secrets []uint64) {
 	h := s.of(c)
 	h.listed = append(h.listed, secrets...)
-	s.gateway.listedClaims += len(secrets)
+	s.keeper.listedClaims += len(secrets)
 	s.enqueue(h)
 }
 
@@ -152,7 +152,7 @@ func (e *recentEnds) tick(now time.Duration) {
 }
 
 // noteEnded takes the claims that a client's request has ended.
-func (s *holdings) noteEnded(c *Client, secrets []uint64) {
+func (s *holdings) noteEnded(c *holder, secrets []uint64) {
 	var own claimSet
 	if h := s.byConnection[c.connection]; h != nil {
 		own = h.claims
@@ -170,50 +170,28 @@ func (s *holdings) noteEnded(c *Client, secrets []uint64) {
 func (s *holdings) dropListsOfClosed() {
 	for _, h := range slices.Concat(s.open, s.closed) {
 		if len(h.listed) > 0 && !h.client.isOpen() {
-			s.gateway.listedClaims -= len(h.listed)
+			s.keeper.listedClaims -= len(h.listed)
 			h.listed = nil
 			s.drop(h.client.connection)
 		}
 	}
 }
 
-// Lose is Close for a connection that its client was not seen to close.
-func (c *Client) Lose() {
-	c.isLost = c.isLost || c.isOpen()
-	c.Close()
-}
-
 // closeHoldings has the end of the connection reported.
-func (c *Client) closeHoldings() {
+func (g *leaseKeeper) closeHoldings(c *holder) {
 	if c.holdings == 0 {
 		return
 	}
-	for _, s := range c.gateway.holdings {
+	for _, s := range g.holdings {
 		if h := s.byConnection[c.connection]; h != nil {
 			s.retell(h)
 		}
 	}
 }
 
-func (c *Client) state() command.ConnectionState {
-	switch {
-	case c.isOpen():
-		return command.ConnectionOpen
-	case c.closedAt < c.mayLeaveUntil:
-		return command.ConnectionSentAway
-	case c.isLost:
-		return command.ConnectionLost
-	default:
-		return command.ConnectionClosed
-	}
-}
-
-// HoldsClaims reports whether the client has a claim that is not known to have ended.
-func (c *Client) HoldsClaims() bool { return c.holdings > 0 }
-
 // mayHold is for a claim that the client has won or listed on this connection. It is false only once that has ended.
-func (c *Client) mayHold(claim wire.ClaimID) bool {
-	if all := c.gateway.holdings; int(claim.Shard) < len(all) {
+func (g *leaseKeeper) mayHold(c *holder, claim wire.ClaimID) bool {
+	if all := g.holdings; int(claim.Shard) < len(all) {
 		if h := all[claim.Shard].byConnection[c.connection]; h != nil {
 			if h.claims.has(claim.Secret) || len(h.listed) > 0 {
 				return !all[claim.Shard].ended.has(claim.Secret)
@@ -223,6 +201,6 @@ func (c *Client) mayHold(claim wire.ClaimID) bool {
 	return false
 }
 
-func (g *Gateway) holdsClaims() bool {
+func (g *leaseKeeper) holdsClaims() bool {
 	return slices.ContainsFunc(g.holdings, func(s *holdings) bool { return len(s.byConnection) > 0 })
 }

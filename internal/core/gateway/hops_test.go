@@ -7,7 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -157,8 +160,11 @@ func TestRequestsThatNeedEveryShardAskThemAllAtOnce(t *testing.T) {
 	defer func(usual int) { fanWidth = usual }(fanWidth)
 	fanWidth = 5
 	r := newRig(t, wire.LatestVersion)
+	members := slices.Repeat([]catalog.Member{{State: catalog.Active}}, fanWidth)
+	r.view = topology.NewView(&catalog.State{Shards: 64, Members: members, Spaces: []catalog.Space{{ID: 1, Name: "default"}}, ClusterVersion: wire.LatestVersion})
+	r.pass(env.TickInterval)
 	for _, op := range []wire.Op{wire.OpCount, wire.OpWait} {
-		r.calls, r.gateway.members = nil, fanWidth
+		r.calls = nil
 		r.connect(uint64(op)).send(wire.Request{Op: op, Pattern: encode(tuple.Int)})
 		r.endTurn()
 		atOnce := len(r.calls)

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"slices"
-	"time"
 
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -19,12 +18,8 @@ var (
 	mergedPerTurn = threshold.Of(8192, 64)
 )
 
-const (
-	// A large top asks as many shards at once as may answer with askedAtOnce tuples.
-	askedAtOnce = 1 << 18
-	// slowLargeTop is slowRequest for a large top.
-	slowLargeTop = 10 * time.Second
-)
+// A large top asks as many shards at once as may answer with askedAtOnce tuples.
+const askedAtOnce = 1 << 18
 
 // Each of many shards has only a small part of the answer. So a first pass asks each for a few times that part, and the next only for
 // values as good as the last place among those. That bound is only a guess, since tuples may have gone meanwhile. But if
@@ -73,7 +68,7 @@ type topMerge struct {
 }
 
 // mergeTops goes on with the answers in the order in which they came.
-func (g *Gateway) mergeTops() {
+func (g *queryRoom) mergeTops() {
 	for budget := mergedPerTurn; budget > 0 && len(g.topMerges) > 0; {
 		merge := &g.topMerges[0]
 		o := merge.top

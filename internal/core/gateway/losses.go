@@ -13,8 +13,8 @@ import (
 
 // dropEnded forgets the claims that a leader's answer lists, and tells their clients.
 func (s *holdings) dropEnded(a *command.Answer) {
-	var losers []*Client
-	lost := map[*Client][]wire.ClaimID{}
+	var losers []*holder
+	lost := map[*holder][]wire.ClaimID{}
 	for pair := range slices.Chunk(a.Claims, 2) {
 		if h := s.byConnection[pair[0]]; h != nil && h.client.hearsLosses && h.client.isOpen() && h.claims.has(pair[1]) {
 			if lost[h.client] == nil {
@@ -25,31 +25,16 @@ func (s *holdings) dropEnded(a *command.Answer) {
 		s.drop(pair[0], pair[1:]...)
 	}
 	for _, c := range losers {
-		ending := c.claimsBeingEnded(s.shard)
+		// A finish is answered only once its results are stored, so a heartbeat may tell of it first.
+		ending := claimSet{}
+		for _, secret := range c.beingEnded(s.shard) {
+			ending.add(secret, 1, command.ClaimKnown)
+		}
 		claims := slices.DeleteFunc(lost[c], func(claim wire.ClaimID) bool { return ending.has(claim.Secret) })
 		for some := range slices.Chunk(claims, wire.ListedClaims) {
 			if c.isOpen() {
-				c.send(&wire.Request{}, &wire.Reply{Lost: some})
+				c.tellLost(some)
 			}
 		}
 	}
-}
-
-// claimsBeingEnded returns those of a shard that the client's unanswered requests end. A finish is answered only
-// once its results are stored, so a heartbeat may tell of it first.
-func (c *Client) claimsBeingEnded(shard uint32) claimSet {
-	ending := claimSet{}
-	for _, r := range c.running {
-		if r == nil {
-			continue
-		}
-		if o, ok := r.operation.(*settle); ok && o.shard == shard {
-			for i := range o.groups {
-				for _, secret := range o.groups[i].Claims {
-					ending.add(secret, 1, command.ClaimKnown)
-				}
-			}
-		}
-	}
-	return ending
 }

@@ -19,7 +19,7 @@ func (r *rig) connectForLosses(claims ...wire.ClaimID) *worker {
 // endByHeartbeat has the leader with the token 7 say that a claim of the worker has ended.
 func (w *worker) endByHeartbeat(secret uint64) {
 	w.rig.pass(2 * heartbeatEvery)
-	w.rig.heartbeats[0].answer(command.Answer{Outcome: doneOutcome, Token: 7, Claims: []uint64{w.client.connection, secret}})
+	w.rig.heartbeats[0].answer(command.Answer{Outcome: doneOutcome, Token: 7, Claims: []uint64{w.client.Holder().Connection(), secret}})
 	w.rig.heartbeats = nil
 }
 
@@ -27,7 +27,7 @@ func (w *worker) endByHeartbeat(secret uint64) {
 func (w *worker) endByReport(token, secret uint64) {
 	w.rig.pass(time.Second / 10)
 	require.Len(w.rig.t, w.rig.reports, 1)
-	w.rig.reports[0].answer(command.Answer{Outcome: doneOutcome, Token: token, Claims: []uint64{w.client.connection, secret}})
+	w.rig.reports[0].answer(command.Answer{Outcome: doneOutcome, Token: token, Claims: []uint64{w.client.Holder().Connection(), secret}})
 	w.rig.reports = nil
 }
 

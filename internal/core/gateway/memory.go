@@ -17,16 +17,33 @@ type memoryUse struct {
 	share func(memory int) int
 }
 
+type roomAccount struct {
+	*account
+	divisor int
+}
+
+// shareMemory has the gateway keep the limit of a room's account, which may use up to 1/divisor of the core's memory.
+func (g *Gateway) shareMemory(a *account, divisor int) {
+	a.limit, g.roomAccounts = g.memory/divisor, append(g.roomAccounts, roomAccount{a, divisor})
+}
+
+// accounts returns the memory of waiting requests, and that of the calls of costly ones.
+func (g *Gateway) accounts() (requests, calls account) { return g.requests, g.fanned.account }
+
 func (g *Gateway) memoryUses() []memoryUse {
 	part := func(divisor int) func(int) int { return func(memory int) int { return memory / divisor } }
-	return []memoryUse{
+	uses := []memoryUse{
 		{&g.requests.limit, g.requests.used, limits.WaitingBytes},
 		{&g.places.limit, g.places.used, limits.OpenPatternBytes},
 		{&g.fanned.limit, g.fanned.used, part(8)},
-		{&g.stocked.limit, g.stocked.used, part(16)},
+
 		{&g.backlogLimit, int(g.links.Backlog()), part(8)},
 		{&g.maxStuckBytes, g.links.StuckBytes(), part(4)},
 	}
+	for _, a := range g.roomAccounts {
+		uses = append(uses, memoryUse{&a.limit, a.used, part(a.divisor)})
+	}
+	return uses
 }
 
 // NoteFreeMemory says how many more bytes the whole node can hold, which is negative if it has too many.

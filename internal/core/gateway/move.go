@@ -41,3 +41,38 @@ func (r *Request) takenArea() wire.Area {
 		return r.Area
 	}
 }
+
+// recallsMove reports whether a request has only the name of its target, in Body.
+func recallsMove(r *wire.Request) bool {
+	return r.Op == wire.OpMove && r.ToSpace == 0 && len(r.Body) > 0 && r.Name != ""
+}
+
+// targetName is the name of the space that a move writes to.
+func (r *Request) targetName(view *topology.View) string {
+	if recallsMove(r.Request) {
+		return string(r.Body)
+	}
+	to, _ := view.SpaceByID(targetOf(r.Request))
+	return to.Name
+}
+
+// ships reports whether the request moves tuples to another space.
+func (r *Request) ships() bool { return r.move != nil && r.move.Space != r.Space }
+
+func (r *Request) takeCommand() *command.Take {
+	take := &command.Take{Request: r.identity(), Area: r.takenArea(), Pattern: r.Pattern, Max: r.batch(r.Max), Move: r.move}
+	if r.Discard && r.Op == wire.OpInp && take.Area == wire.Waiting && r.gateway.clusterVersion() >= wire.Version6 {
+		take.Move = command.Discard()
+	}
+	if r.probes() {
+		take.IfNone = command.Probe
+	}
+	switch r.Op {
+	case wire.OpClaim:
+		take.Lease = new(r.lease())
+	case wire.OpRequeue:
+		take.Requeue, take.Afresh = true, r.Afresh
+	default:
+	}
+	return take
+}

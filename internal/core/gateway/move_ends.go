@@ -9,9 +9,6 @@ import (
 // A move without Walk is one take. If it goes to another space, that is sent as a shipment (machine/shipments.go),
 // and its "none" waits for the batches that earlier requests have left on their way there.
 
-// ships reports whether the request moves tuples to another space.
-func (r *Request) ships() bool { return r.move != nil && r.move.Space != r.Space }
-
 // sendable returns the command that carries the request's take.
 func (r *Request) sendable(take *command.Take) command.Command {
 	if r.ships() {
@@ -20,30 +17,20 @@ func (r *Request) sendable(take *command.Take) command.Command {
 	return take
 }
 
-// moveEnd stands in for the take of a move that has found no match.
-type moveEnd struct{ operation }
-
-func (e moveEnd) cancel() { e.request().timeOut() }
-
-func (moveEnd) needs(func(uint32) bool) bool { return false }
-
-// awaitsArrivals sees a request's reply, and reports whether that is a move's "none", which it will send later.
-func (r *Request) awaitsArrivals(reply *wire.Reply) bool {
-	_, isDirected := r.operation.(*directedTake)
-	_, isOpen := r.operation.(*openTake)
-	if !isDirected && !isOpen || !r.ships() || reply.Count > 0 || reply.FromLoad || reply.Code != "" {
-		return false
+func (o *directedTake) awaitArrivals() {
+	if o.endWrites(); o.Cancel {
+		o.timeOut()
+	} else {
+		o.askAboutArrivals(o.span)
 	}
-	r.withdrawCalls()
-	switch r.operation = (moveEnd{r.operation}); {
-	case r.Cancel:
-		r.timeOut()
-	case isDirected:
-		r.askAboutArrivals(r.span)
-	default:
-		r.confirmSpan(0, nil, func() { r.askAboutArrivals(r.knownSpan()) })
+}
+
+func (t *openTake) awaitArrivals() {
+	if t.endWrites(); t.Cancel {
+		t.timeOut()
+	} else {
+		t.confirmSpan(0, nil, func() { t.askAboutArrivals(t.knownSpan()) })
 	}
-	return true
 }
 
 // askAboutArrivals needs a span that has been right since the take's "none", as the answers have the target's epochs.

@@ -143,6 +143,6 @@ func TestAProbeThatWaitsForAShipmentHasItsEndCarried(t *testing.T) {
 		probe.answer(status(command.None))
 		require.Empty(t, w.expectReply().Code)
 		r.pass(2 * overdueLapse)
-		require.Empty(t, r.gateway.carriers)
+		require.Zero(t, r.gateway.wiring.carry.Len())
 	}
 }

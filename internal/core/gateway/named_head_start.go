@@ -17,17 +17,16 @@ var fewShards = threshold.Of(8, 1)
 // probeEarly has a named take that does not wait look for "none" while it learns of its earlier attempts. If those have all
 // missed, they had no effect, and so any instant of this request will do.
 func (t *openTake) probeEarly() {
-	g := t.gateway
+	g := t.room
 	if t.Name == "" || !t.probes() || t.Cancel || t.OrWaiting || t.unwelcome != nil || t.hasProbedEarly || g.places.used > g.places.limit/4*3 {
 		return
 	}
-	scope := t.probeScope()
-	scope.key.area, scope.stages[0].area = t.takenArea(), t.takenArea()
-	if p := g.pools[scope.key]; scope.stages[0].span.Len() <= fewShards || p != nil && (p.expectsMatch() || len(p.stocked)+len(p.collection.near) > 0) {
+	scope := scopeOf(&t.Request)
+	if p := g.pools[t.queryKey()]; t.knownSpan().Len() <= fewShards || p != nil && (p.expectsMatch() || len(p.stocked)+len(p.collection.near) > 0) {
 		return
 	}
 	t.hasProbedEarly = true
-	g.probeFor(&t.seat, scope, probeNone, func(outcome *command.Outcome) {
+	g.prober.probeFor(&t.seat, scope, probeNone, func(outcome *command.Outcome) {
 		switch t.sawNone = outcome.Status == command.None; {
 		case t.pool == nil:
 		case t.sawNone:

@@ -21,6 +21,7 @@ const noticeLife = 100 * time.Millisecond
 
 // commitNotice is when a gateway heard that a Settle's claims had taken effect.
 type commitNotice struct {
+	room    *reads
 	turn    uint64
 	heardAt time.Duration
 	// shard is the Settle's, and messages are the effects that had yet to arrive elsewhere.
@@ -28,9 +29,27 @@ type commitNotice struct {
 	messages []command.Message
 }
 
+// noticeFor returns the notice that a shard may send of a Settle with these messages.
+func (rs *reads) noticeFor(shard uint32, messages []command.Message) commitNotice {
+	return commitNotice{room: rs, shard: shard, messages: messages}
+}
+
+// readerAfter returns what makes the reads of the jobs in the Settle's answer. It uses the notice only if that is recent.
+func (n *commitNotice) readerAfter(a *command.Answer) claimReader {
+	if !a.Noticed || n.room.gateway.env.Now()-n.heardAt > noticeLife {
+		return n.room
+	}
+	return n
+}
+
+// readFor is that of the room, for reads that may have taken effect since the notice.
+func (n *commitNotice) readFor(claimed *Request) (*Request, *wire.Reply) {
+	return n.room.newClaimReads(claimed, n)
+}
+
 // hear takes the notice of a command for r, whose templates are likely to be those of its other requests too.
 func (n *commitNotice) hear(r *Request) {
-	rs := &r.gateway.reads
+	rs := n.room
 	n.turn, n.heardAt = rs.turn, r.gateway.env.Now()
 	for _, template := range r.Reads {
 		// With the claim's pattern for the job, a template covers all that it can be filled in to.

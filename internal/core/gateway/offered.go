@@ -51,14 +51,14 @@ func (t *openTake) reserveAlone() {
 }
 
 // stopReserving gives back at once a match whose offer crosses the withdrawal.
-func (r *Request) stopReserving(reserving *link.Call) {
+func (g *takeRoom) stopReserving(reserving *link.Call) {
 	shard := reserving.Shard()
-	r.gateway.links.Withdraw(reserving, func(a *command.Answer) { r.declineIfOffered(shard, a) })
+	g.links.Withdraw(reserving, func(a *command.Answer) { g.declineIfOffered(shard, a) })
 }
 
-func (r *Request) declineIfOffered(shard uint32, a *command.Answer) {
+func (g *takeRoom) declineIfOffered(shard uint32, a *command.Answer) {
 	if a.Outcome.Status == command.Done {
-		r.gateway.decline(wire.Attempt{Shard: shard, Reservation: a.Token})
+		g.decline(wire.Attempt{Shard: shard, Reservation: a.Token})
 	}
 }
 
@@ -90,7 +90,7 @@ func (o *directedTake) endPatience() {
 		o.after(0, o.endPatience)
 	default:
 		o.reserving = o.gateway.call(o.span.Home(), &command.Reserve{Query: o.query()}, func(a *command.Answer) {
-			o.declineIfOffered(o.span.Home(), a)
+			o.room.declineIfOffered(o.span.Home(), a)
 			o.leave()
 			o.cancel()
 		})
@@ -99,7 +99,7 @@ func (o *directedTake) endPatience() {
 
 func (o *directedTake) leave() {
 	if o.reserving != nil {
-		o.stopReserving(o.reserving)
+		o.room.stopReserving(o.reserving)
 		o.reserving = nil
 	}
 }

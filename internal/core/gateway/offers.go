@@ -32,7 +32,7 @@ func (a acceptTime) maxWait() time.Duration {
 }
 
 // offerToTakers offers a reservation to the oldest takers of a pattern, or gives it up if there is none.
-func (g *Gateway) offerToTakers(key queryKey, count int, shard uint32, token uint64) {
+func (g *takeRoom) offerToTakers(key queryKey, count int, shard uint32, token uint64) {
 	var takers []*openTake
 	for p := g.pools[key]; p != nil && p.takers.Len() > 0 && len(takers) < count; {
 		t := p.takers.Front().Value.(*openTake)
@@ -62,7 +62,7 @@ func (t *openTake) accept(repeated *wire.Request) {
 		return
 	}
 	if repeated.Attempt.Reservation != 0 {
-		t.gateway.acceptTime.observe(t.gateway.env.Now() - t.offeredAt)
+		t.room.acceptTime.observe(t.gateway.env.Now() - t.offeredAt)
 	}
 	t.Attempt, t.Stamp = repeated.Attempt, repeated.Stamp
 	t.commit(*repeated.Attempt)

@@ -55,6 +55,7 @@ const homePollEvery = 500 * time.Millisecond
 // openTake is an in, inp, claim, requeue or move whose pattern is open or whose bag is wide. For the exception, see offered.go.
 type openTake struct {
 	Request
+	room  *takeRoom
 	state takeState
 	// attempt is the number of the last attempt, and next is the one that is offered.
 	attempt uint32
@@ -95,10 +96,10 @@ func (t *openTake) start() {
 		t.changeAreaAfter(firstAreaTurn)
 	}
 	if t.Op == wire.OpClaim {
-		t.stock = t.gateway.stockTableFor(&t.Request)
+		t.stock = t.room.tables.stockTableFor(&t.Request)
 	}
 	if t.stock == nil {
-		t.urgency = t.gateway.urgencyTableFor(&t.Request)
+		t.urgency = t.room.tables.urgencyTableFor(&t.Request)
 	}
 	switch {
 	case t.Name != "":
@@ -106,7 +107,7 @@ func (t *openTake) start() {
 		t.probeEarly()
 	case t.stock != nil && !t.Cancel && (t.Attempt == nil || t.Fresh):
 		t.startClaim()
-	case t.Attempt != nil && t.Fresh && !t.Cancel && t.urgency != nil && t.urgency.moreUrgent(t.urgency.stocks[t.Attempt.Shard]) != nil:
+	case t.Attempt != nil && t.Fresh && !t.Cancel && t.urgency != nil && t.urgency.hasMoreUrgentThan(t.Attempt.Shard):
 		t.attempt = t.Attempt.Number // See startClaim.
 		t.listen()
 	case t.Attempt != nil && t.OrWaiting: // Another gateway may have reserved in the other area.
@@ -157,7 +158,7 @@ func (t *openTake) giveUp(ending command.Status) {
 func (t *openTake) leave() {
 	t.stopListening()
 	if t.state == offered {
-		t.gateway.decline(t.next)
+		t.room.decline(t.next)
 	}
 }
 
@@ -208,7 +209,7 @@ func (t *openTake) listen() {
 		return
 	}
 	t.isDry = false
-	t.gateway.poolFor(t).join(t)
+	t.room.poolFor(t).join(t)
 	if t.Name != "" {
 		t.pollHome(t.attempt)
 	}
@@ -259,11 +260,11 @@ func (t *openTake) stopListening() {
 		t.pool.leave(t)
 	}
 	if t.reserving != nil {
-		t.stopReserving(t.reserving)
+		t.room.stopReserving(t.reserving)
 		t.reserving = nil
 	}
 	if t.askingUrgent != nil {
-		t.stopReserving(t.askingUrgent)
+		t.room.stopReserving(t.askingUrgent)
 		t.askingUrgent = nil
 	}
 	t.seat.leave()
@@ -287,12 +288,18 @@ func (t *openTake) offer(shard uint32, reservation uint64) {
 
 func (t *openTake) sendOffer(next wire.Attempt) {
 	t.state, t.next = offered, next
-	t.client.send(t.Request.Request, &wire.Reply{Offer: &next})
+	t.notify(&wire.Reply{Offer: &next})
 }
 
-func (t *openTake) isAcceptedBy(repeated *wire.Request) bool {
-	return t.state == offered && repeated.Attempt != nil && *repeated.Attempt == t.next
+func (t *openTake) accepts(repeated *wire.Request) bool {
+	isAccepted := t.state == offered && repeated.Attempt != nil && *repeated.Attempt == t.next
+	if isAccepted {
+		t.accept(repeated)
+	}
+	return isAccepted
 }
+
+func (*openTake) isOpenRequest() {}
 
 // foundNone is told by a probe that there was no match at some instant.
 func (t *openTake) foundNone() {
@@ -396,7 +403,7 @@ func (t *openTake) callHome(state takeState, c command.Command, wanted *wire.Att
 			return
 		}
 		if wanted != nil {
-			t.gateway.decline(*wanted)
+			t.room.decline(*wanted)
 		}
 		t.follow(home)
 	})
@@ -405,7 +412,7 @@ func (t *openTake) callHome(state takeState, c command.Command, wanted *wire.Att
 func (t *openTake) follow(home *command.Outcome) {
 	switch {
 	case home.Directed && t.span.IsDirected():
-		t.runAs(&directedTake{isRecorded: true})
+		t.runAs(&directedTake{blocking: blocking{room: t.room}, isRecorded: true})
 	case home.Directed: // An open pattern has no attempt 0. The name was used for another request, or its home record is forgotten.
 		t.conclude(t.homeShard(), home)
 	case home.Code == string(errcode.Overloaded): // The shard's words are about claims.
@@ -436,6 +443,6 @@ func (t *openTake) pollHome(attempt uint32) {
 	})
 }
 
-func (g *Gateway) decline(offer wire.Attempt) {
+func (g *takeRoom) decline(offer wire.Attempt) {
 	g.links.Call(offer.Shard, &command.Decline{Token: offer.Reservation}, nil)
 }

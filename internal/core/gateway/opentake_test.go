@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -143,11 +144,18 @@ func TestANamedTakeThatMayHaveACopyElsewhereIsRefusedOnlyOnceEveryCopyHasEnded(t
 
 func TestATakeMakesNoAttemptOnAnUrgentShardThatIsSilent(t *testing.T) {
 	r, open := newRig(t, wire.LatestVersion), wire.Request{Op: wire.OpIn, Space: 1, Pattern: encode("job", tuple.Any)}
-	prepared := Prepare(new(open), r.view)
-	prepared.gateway = r.gateway
-	table, silent := r.gateway.urgencyTableFor(prepared), r.shardOf(encode("job", 1))
-	table.watched, table.stock(silent).urgency = []uint32{silent}, urgency{priority: 9, jobs: 1, heardAt: r.now}
-	table.urgentShards[9]++
+	// After two takes the gateway watches the shards, and goes on with that when their pool has closed.
+	silent, earlier := r.shardOf(encode("job", 1)), r.connect(2)
+	earlier.send(open)
+	earlier.send(open)
+	earlier.cancel()
+	r.pass(3 * time.Second)
+	for _, call := range r.takeCalls() {
+		if _, watches := call.command.(*command.Supply); watches && call.shard == silent {
+			call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done, Priority: 9}, Stock: 1})
+		}
+	}
+	r.takeCalls()
 	w := r.connect(1)
 	w.send(open)
 	w.expectNoReply()

@@ -6,7 +6,6 @@ import (
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -27,84 +26,10 @@ type operation interface {
 	needs(shards func(uint32) bool) bool
 }
 
-// newOperation returns the operation for a request in a known space. Its route is set if it has a pattern.
-func newOperation(op wire.Op, directed bool) operation {
-	if op.IsOfValues() {
-		return new(valueRequest)
-	}
-	switch op {
-	case wire.OpOut:
-		return new(out)
-	case wire.OpFinish, wire.OpRelease, wire.OpFail, wire.OpSettle:
-		return new(settle)
-	case wire.OpGetState:
-		return new(stateRead)
-	case wire.OpRenew:
-		return new(renew)
-	case wire.OpUpdate:
-		return new(update)
-	case wire.OpAcknowledge:
-		return new(acknowledge)
-	case wire.OpUndo:
-		return new(undo)
-	case wire.OpCount:
-		return new(count)
-	case wire.OpScan:
-		return new(scan)
-	case wire.OpWatch:
-		return new(watch)
-	case wire.OpAnnounce:
-		return new(announce)
-	case wire.OpTop:
-		return new(top)
-	case wire.OpHeld:
-		return new(heldList)
-	case wire.OpBag:
-		return new(bagShow)
-	case wire.OpSetBag:
-		return new(bagSet)
-	case wire.OpWait:
-		return new(wait)
-	case wire.OpLinkStage:
-		return new(linkStage)
-	case wire.OpRd, wire.OpRdp:
-		if directed {
-			return new(directedRead)
-		}
-		return new(openRead)
-	default:
-		if directed {
-			return new(directedTake)
-		}
-		return new(openTake)
-	}
-}
-
-func newAdminOperation(name string) operation {
-	switch name {
-	case admin.ListBags:
-		return new(bagList)
-	case admin.ListSpaces:
-		return new(spaceList)
-	case admin.Pause, admin.Unpause:
-		return new(pauseChange)
-	case admin.SetSpace:
-		return new(spaceSet)
-	case admin.DropSpace, admin.EmptySpace:
-		return new(spaceDrop)
-	default:
-		return new(catalogCommand)
-	}
-}
-
-// changesSetting reports whether o would undo later choices if it started after its client has given up.
-func changesSetting(o operation) bool {
-	switch o.(type) {
-	case *bagSet, *pauseChange, *spaceSet:
-		return true
-	default:
-		return false
-	}
+// changesSetting reports whether the request's operation is a setting.
+func (r *Request) changesSetting() bool {
+	_, ok := r.operation.(setting)
+	return ok
 }
 
 // Request is a client's request, checked and routed, and what every operation keeps while it runs.
@@ -144,6 +69,24 @@ func (r *Request) cancel()                      {}
 func (r *Request) leave()                       {}
 func (r *Request) needs(func(uint32) bool) bool { return false }
 
+// Operation is what runs the request now.
+func (r *Request) Operation() operation { return r.operation }
+
+// Ended reports whether the request has given up its slot.
+func (r *Request) Ended() bool { return r.ended }
+
+// Began is when the request started in its slot.
+func (r *Request) Began() time.Duration { return r.began }
+
+// Calls are the request's own, oldest first. The caller must not change the slice.
+func (r *Request) Calls() []*link.Call { return r.calls }
+
+// Moving says where an OpMove's tuples go, and is nil for other requests.
+func (r *Request) Moving() *command.Move { return r.move }
+
+// KnownDigests are those that a named request may have been recorded with, the newest first.
+func (r *Request) KnownDigests() []uint64 { return append([]uint64{r.digest}, r.otherDigests...) }
+
 // waitsFor reports whether the request cannot go on without one of these shards.
 func (r *Request) waitsFor(shards func(uint32) bool) bool {
 	return r.operation.needs(shards) || r.calledAny(shards)
@@ -158,9 +101,10 @@ func (r *Request) calledAny(shards func(uint32) bool) bool {
 func (r *Request) repeat(repeated *wire.Request) {
 	cancels := repeated.Cancel && !r.Cancel
 	r.Cancel = r.Cancel || repeated.Cancel
-	if take, ok := r.operation.(*openTake); ok && take.isAcceptedBy(repeated) {
-		take.accept(repeated)
-	} else if cancels {
+	if o, ok := r.operation.(offerer); ok && o.accepts(repeated) {
+		return
+	}
+	if cancels {
 		r.operation.cancel()
 	}
 }
@@ -244,6 +188,15 @@ func (r *Request) end() {
 	r.operation.leave()
 }
 
+// handOver ends the request, and starts another in its slot.
+func (r *Request) handOver(next *Request) {
+	r.end()
+	r.client.run(next)
+}
+
+// notify sends the client a reply as it is, and does not end the request.
+func (r *Request) notify(reply *wire.Reply) { r.client.send(r.Request, reply) }
+
 // after runs f later, unless the request has ended by then.
 func (r *Request) after(d time.Duration, f func()) {
 	r.gateway.after(d, func() {
@@ -257,6 +210,19 @@ func (r *Request) after(d time.Duration, f func()) {
 type readOnly struct{ Request }
 
 func (o *readOnly) cancel() { o.timeOut() }
+
+// onlyReads stands in for an operation whose writes are over.
+type onlyReads struct{ operation }
+
+func (o onlyReads) cancel() { o.request().timeOut() }
+
+func (onlyReads) needs(func(uint32) bool) bool { return false }
+
+// endWrites is for a request that has changed nothing and will only read from now on, so that a cancel ends it at once.
+func (r *Request) endWrites() {
+	r.withdrawCalls()
+	r.operation = onlyReads{r.operation}
+}
 
 // refusal is a request that did not pass the check.
 type refusal struct {
@@ -274,7 +240,7 @@ type ping struct{ Request }
 
 func (o *ping) start() {
 	if len(o.Body) > 0 {
-		o.client.hearSlotReport(o.Request.Request)
+		o.gateway.rooms.hearSlotReport(o.client, o.Request.Request)
 	}
 	o.client.send(o.Request.Request, &wire.Reply{Stamp: o.gateway.links.Clock.Now()})
 }

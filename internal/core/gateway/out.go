@@ -9,9 +9,22 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
+// putRoom has the outs of one gateway.
+type putRoom struct {
+	*Gateway
+	// stripes say where the outs of wide bags go next.
+	stripes map[stripeKey]*stripe
+}
+
+func newPutRoom(g *Gateway) *putRoom { return &putRoom{Gateway: g} }
+
+// operationFor returns the operation of an out.
+func (g *putRoom) operationFor() operation { return &out{room: g} }
+
 // out stores tuples, with one call for each shard that they belong on.
 type out struct {
 	Request
+	room    *putRoom
 	parcels []command.Parcel
 	// lone is the signature of all its tuples, if their bag may be wide. See wideout.go.
 	lone                   tuple.Signature
@@ -25,13 +38,13 @@ func (o *out) check(p *preparer) (err error) {
 	if err := o.checkSize(); err != nil {
 		return err
 	}
-	r := o.newRouter(p)
+	r := p.newRouter(&o.placement, o.effectBytes())
 	o.parcels, err = r.route(o.Tuples, nil)
 	if r.scheduled && o.Area != wire.Waiting {
 		return errcode.New(errcode.Invalid, "tuples of area %d cannot have a priority or delay", o.Area)
 	}
-	if err == nil && r.fanIns.open.ID != 0 {
-		if err = o.gatherGroups(r.fanIns.open.Shard); err != nil {
+	if shard, hasGroups := r.lastJobShard(); err == nil && hasGroups {
+		if err = o.gatherGroups(shard); err != nil {
 			return err
 		}
 	}

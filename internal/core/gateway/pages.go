@@ -51,13 +51,10 @@ func (o *count) sendTotal() {
 	o.reply(&o.total)
 }
 
-// A page of a scan or of claims asks one shard after another. It ends after longestPage, even if it is empty,
-// so that a caller whose time-out is shorter than the way through all the shards still gets on.
-const longestPage = 500 * time.Millisecond
-
 // scan fills one page from the shards of its walk.
 type scan struct {
 	readOnly
+	room  *queryRoom
 	walk  walk
 	endBy time.Duration
 	// isEmpty has the shards ahead that have been asked for any match, and is true of those that had none.
@@ -65,22 +62,6 @@ type scan struct {
 }
 
 func (o *scan) check(*preparer) error { return o.checkCursor(&o.walk, o.Area) }
-
-// checkCursor starts a walk whose shards' own cursors are those of a scan.
-func (r *Request) checkCursor(w *walk, area wire.Area) error {
-	cursor, ok := w.check(r)
-	if ok && len(cursor) > 0 {
-		at, isCursor := command.ReadCursor(cursor)
-		ok = isCursor && at.Area.Whole() == area && r.pattern.Admits(at.Signature)
-	}
-	if !ok {
-		return command.ErrCursor
-	}
-	return nil
-}
-
-// shardCursor is the part of the client's cursor that its shard has made.
-func (r *Request) shardCursor() []byte { return r.Cursor[min(len(r.Cursor), shardBytes):] }
 
 func (o *scan) start() {
 	kind := search
@@ -147,7 +128,7 @@ func (o *scan) answered(a *command.Answer, more bool) {
 	reply := o.replyFor(0, &a.Outcome, &wire.Reply{})
 	if shard := o.walk.shard; more {
 		reply.Cursor = clientCursor(shard, a.Cursor)
-		o.client.noteView(shard, a.Cursor)
+		o.room.noteView(scanner{o.client, shard}, a.Cursor)
 		for _, later := range a.Later {
 			reply.Later = append(reply.Later, clientCursor(shard, later))
 		}

@@ -168,3 +168,18 @@ func (ps *places) tick(now time.Duration) {
 		}
 	}
 }
+
+// limitQueue bounds the queue by the share's full size.
+func (ps *places) limitQueue(shareBytes int) { ps.queueLimit = queuedTurns * shareBytes }
+
+// hasQueue reports whether any tenant waits for a place.
+func (ps *places) hasQueue() bool { return ps.queuedBytes > 0 }
+
+// requeue has a tenant whose turn has ended wait for the next.
+func (ps *places) requeue(p *place) { ps.queue(p, &ps.returning) }
+
+// isEntered reports whether the tenant has its place, or waits for it.
+func (p *place) isEntered() bool { return p.list != nil }
+
+// Bytes is the size of the place.
+func (p *place) Bytes() int { return p.bytes }

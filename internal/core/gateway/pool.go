@@ -4,7 +4,6 @@ import (
 	"container/list"
 	"slices"
 	"time"
-	"unsafe"
 
 	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/link"
@@ -31,31 +30,8 @@ const (
 
 var maxWindow = threshold.Of(256, 2)
 
-// queryKey names what reservation pools, stock tables, lookups and probes are shared by.
-type queryKey struct {
-	space uint64
-	area  wire.Area
-	mode  probeMode
-	// isForJobs is set for the pool of claims that pass over paused bags.
-	isForJobs bool
-	pattern   string
-}
-
-func (r *Request) queryKey() queryKey {
-	return queryKey{space: r.Space, area: r.Area, pattern: r.text}
-}
-
-func (r *Request) probeScope() probeScope {
-	return probeScope{key: r.queryKey(), stages: []stage{{r.Area, r.text, r.knownSpan()}}}
-}
-
-// query shares the pattern with the key, since each shard's call keeps it. Nothing may change it.
-func (k queryKey) query() command.Query {
-	return command.Query{Space: k.space, Area: k.area, Pattern: unsafe.Slice(unsafe.StringData(k.pattern), len(k.pattern))}
-}
-
 type reservationPool struct {
-	gateway *Gateway
+	room    *takeRoom
 	key     queryKey
 	reserve command.Command
 	span    *span.Follower
@@ -103,14 +79,14 @@ type ask struct {
 	fresh, parked bool
 }
 
-func (g *Gateway) poolFor(t *openTake) *reservationPool {
+func (g *takeRoom) poolFor(t *openTake) *reservationPool {
 	key := t.queryKey()
 	key.isForJobs = t.passesOverPaused()
 	p := g.pools[key]
 	if p != nil {
 		return p
 	}
-	p = &reservationPool{gateway: g, key: key, reserve: &command.Reserve{Query: key.query()}, sources: map[uint32]*source{}}
+	p = &reservationPool{room: g, key: key, reserve: &command.Reserve{Query: key.query()}, sources: map[uint32]*source{}}
 	if key.isForJobs {
 		p.reserve = &command.ReserveJob{Query: key.query()}
 	}
@@ -125,8 +101,8 @@ func (g *Gateway) poolFor(t *openTake) *reservationPool {
 
 // spanChanged has the pool explore the shards that are new, and forget those that have gone.
 func (p *reservationPool) spanChanged(before span.Span) {
-	p.gateway.places.resize(&p.place, fannedBytes(p.span.Len(), len(p.key.pattern)))
-	if !p.gateway.places.holds(&p.place) {
+	p.room.places.resize(&p.place, fannedBytes(p.span.Len(), len(p.key.pattern)))
+	if !p.room.places.holds(&p.place) {
 		return
 	}
 	for _, shard := range before.Without(p.span.Span) {
@@ -140,7 +116,7 @@ func (p *reservationPool) spanChanged(before span.Span) {
 		if place = place.Next(); !p.span.Has(a.source.shard) {
 			p.age(a)
 			p.asks.Remove(a.place)
-			p.gateway.links.Withdraw(a.call, nil)
+			p.room.links.Withdraw(a.call, nil)
 		}
 	}
 	p.leaveToExplore(slices.DeleteFunc(slices.Clone(p.span.Shards()), func(shard uint32) bool { return p.sources[shard] != nil }))
@@ -166,18 +142,18 @@ func (p *reservationPool) suspend() {
 	p.asks.Init()
 	p.fresh, p.stocked, p.sources, p.hasMatched = 0, nil, map[uint32]*source{}, false
 	p.collection, p.unexplored = collection{active: p.collection.active}, unexplored{}
-	p.gateway.places.queue(&p.place, &p.gateway.places.returning)
+	p.room.places.requeue(&p.place)
 }
 
 func (p *reservationPool) tenancy() tenancy {
 	t := tenancy{idle: p.takers.Len() == 0, popular: p.isPopular, restless: p.hasMatched}
-	if t.idle || p.gateway.places.queuedBytes == 0 {
+	if t.idle || !p.room.places.hasQueue() {
 		return t
 	}
 	t.dry = len(p.sources) == p.span.Len()
 	for _, s := range p.sources {
 		if s.parked == 0 {
-			t.dry, t.restless = false, t.restless || p.gateway.links.IsStuck(s.shard)
+			t.dry, t.restless = false, t.restless || p.room.links.IsStuck(s.shard)
 		}
 	}
 	return t
@@ -188,7 +164,7 @@ func (p *reservationPool) join(t *openTake) {
 	p.collection.active = p.collection.active || t.collects()
 	if !p.isPopular && (t.Op == wire.OpClaim || p.takers.Len() > 1) {
 		p.isPopular = true
-		p.gateway.places.hurry(&p.place)
+		p.room.places.hurry(&p.place)
 	}
 	if t.probes() || t.isOverdue {
 		p.addProber(t)
@@ -205,8 +181,8 @@ func (p *reservationPool) addProber(t *openTake) {
 func (p *reservationPool) leave(t *openTake) {
 	p.takers.Remove(t.place)
 	t.pool, t.place = nil, nil
-	p.usedAt = p.gateway.env.Now()
-	if p.takers.Len() == 0 && !p.closed && !p.gateway.places.holds(&p.place) {
+	p.usedAt = p.room.env.Now()
+	if p.takers.Len() == 0 && !p.closed && !p.room.places.holds(&p.place) {
 		p.close()
 	}
 	p.keepTicking()
@@ -245,9 +221,9 @@ func (p *reservationPool) nextStocked() *source {
 func (p *reservationPool) stock(s *source) {
 	switch c := &p.collection; {
 	case s.isStocked:
-	case c.active && p.gateway.links.Leads(s.shard):
+	case c.active && p.room.links.Leads(s.shard):
 		c.near = append(c.near, s)
-	case p.gateway.env.Now() < s.restUntil:
+	case p.room.env.Now() < s.restUntil:
 		c.resting = append(c.resting, s)
 	default:
 		p.stocked = append(p.stocked, s)
@@ -266,11 +242,11 @@ func (p *reservationPool) unstock(s *source) {
 }
 
 func (p *reservationPool) ask(s *source) {
-	a := &ask{source: s, sentAt: p.gateway.env.Now(), fresh: true}
+	a := &ask{source: s, sentAt: p.room.env.Now(), fresh: true}
 	s.pending++
 	p.fresh++
 	a.place = p.asks.PushBack(a)
-	a.call = p.gateway.links.Call(s.shard, p.reserve, func(answer *command.Answer) { p.answered(a, answer) })
+	a.call = p.room.links.Call(s.shard, p.reserve, func(answer *command.Answer) { p.answered(a, answer) })
 	p.keepTicking()
 }
 
@@ -309,7 +285,7 @@ func (p *reservationPool) answered(a *ask, answer *command.Answer) {
 		if s.parked == 0 {
 			p.stock(s)
 		}
-		p.gateway.offerToTakers(p.key, 1, s.shard, answer.Token)
+		p.room.offerToTakers(p.key, 1, s.shard, answer.Token)
 	default:
 		p.close()
 		for p.takers.Len() > 0 {
@@ -329,10 +305,10 @@ func (p *reservationPool) startProbes() {
 	probers := p.probers
 	p.probers = nil
 	for _, t := range probers {
-		if t.pool != p || t.seat.probe != nil {
+		if t.pool != p || t.seat.isTaken() {
 			continue
 		}
-		p.gateway.probeFor(&t.seat, t.probeScope(), probeNone, func(outcome *command.Outcome) {
+		p.room.prober.probeFor(&t.seat, scopeOf(&t.Request), probeNone, func(outcome *command.Outcome) {
 			switch outcome.Status {
 			case command.None:
 				t.foundNone()
@@ -355,7 +331,7 @@ const passedOverAfter = 200 * time.Millisecond
 // hurryIfPassedOver is for a prober that has seen a match. While other gateways' takers get a steady trickle of tuples,
 // one is always on its way to them, so there is never "none". And at each shard, the pool's turn comes only after all theirs.
 func (p *reservationPool) hurryIfPassedOver(t *openTake) {
-	g, now := p.gateway, p.gateway.env.Now()
+	g, now := p.room, p.room.env.Now()
 	if t.sawMatchAt == 0 {
 		t.sawMatchAt = now
 	}
@@ -373,14 +349,14 @@ func (p *reservationPool) hurryIfPassedOver(t *openTake) {
 func (p *reservationPool) keepTicking() {
 	if !p.ticking && !p.closed {
 		p.ticking = true
-		p.gateway.after(0, p.tick)
+		p.room.after(0, p.tick)
 	}
 }
 
 // tick runs until the pool has only to wait for the shards, or has closed.
 func (p *reservationPool) tick() {
 	p.ticking = false
-	now := p.gateway.env.Now()
+	now := p.room.env.Now()
 	for place := p.asks.Front(); place != nil && p.fresh > 0; place = place.Next() {
 		if a := place.Value.(*ask); a.fresh && now-a.sentAt >= askTimeout {
 			p.age(a)
@@ -407,20 +383,35 @@ func (p *reservationPool) tick() {
 func (p *reservationPool) awaitsTour() bool {
 	key := p.key
 	key.isForJobs = false
-	s := p.gateway.stockTables[key]
-	return s != nil && s.isForWorkers
+	return p.room.tables.hasWorkers(key)
 }
 
 func (p *reservationPool) close() {
 	p.closed = true
 	p.span.Stop()
-	delete(p.gateway.pools, p.key)
-	p.gateway.places.leave(&p.place)
+	delete(p.room.pools, p.key)
+	p.room.places.leave(&p.place)
 	p.withdrawAsks()
 }
 
 func (p *reservationPool) withdrawAsks() {
 	for place := p.asks.Front(); place != nil; place = place.Next() {
-		p.gateway.links.Withdraw(place.Value.(*ask).call, nil)
+		p.room.links.Withdraw(place.Value.(*ask).call, nil)
 	}
+}
+
+// tellIfStarved has a shard end the claims that it spares for silent workers (leader/sparing.go), unless
+// another shard may have a job for the pool's takers.
+func (p *reservationPool) tellIfStarved(sparing uint32) {
+	if p.takers.Len() > 0 && p.isDry() {
+		p.room.links.Call(sparing, &command.Starved{Query: p.key.query()}, nil)
+	}
+}
+
+// isDry reports whether every shard that answers has said that it has no free match.
+func (p *reservationPool) isDry() bool {
+	return !p.span.Any(func(shard uint32) bool {
+		s := p.sources[shard]
+		return (s == nil || s.parked == 0) && !p.room.links.IsStuck(shard)
+	})
 }

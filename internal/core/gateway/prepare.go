@@ -1,11 +1,12 @@
 package gateway
 
 import (
+	"bytes"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -15,7 +16,7 @@ import (
 
 // Prepare checks and routes r. It is pure, and does the work that grows with the
 // size of a request, so servers call it off the loop.
-func Prepare(r *wire.Request, view *topology.View) *Request {
+func (g *Gateway) Prepare(r *wire.Request, view *topology.View) *Request {
 	switch {
 	case r.Op == wire.OpPing:
 		return bind(new(ping), r)
@@ -23,10 +24,8 @@ func Prepare(r *wire.Request, view *topology.View) *Request {
 		return bind(&refusal{cause: errcode.New(errcode.Invalid, "unknown operation %d", r.Op)}, r)
 	case r.Slot >= limits.Slots+limits.SpareSlots:
 		return bind(&refusal{cause: errcode.New(errcode.TooLarge, "slot %d is past the limit of %d open requests", r.Slot, limits.Slots+limits.SpareSlots)}, r)
-	case r.Op == wire.OpSpace:
-		return bind(new(spaceLookup), r)
-	case r.Op == wire.OpAdmin:
-		return bind(newAdminOperation(r.Name), r)
+	case r.Op == wire.OpSpace || r.Op == wire.OpAdmin:
+		return bind(g.rooms.operationFor(r, false, view), r)
 	case r.IsInquiry():
 		return newInquiry(r)
 	case view == nil:
@@ -40,12 +39,13 @@ func Prepare(r *wire.Request, view *topology.View) *Request {
 		return bind(new(unknownSpace), r)
 	}
 	p := preparers.Get().(*preparer)
-	if p.view != view {
-		p.view, p.routes, p.lastKeepBest = view, routes{}, checkedUpdate{}
+	if p.rooms = g.rooms; p.view != view {
+		p.view = view
+		p.forgetRoutes()
 	}
 	prepared, err := p.prepare(r, view.Placement(space))
 	if err == nil {
-		prepared, err = p.withRecovery(prepared)
+		prepared, err = g.rooms.prepared(p, prepared)
 	}
 	preparers.Put(p) // This is not deferred, since a panic may leave p half changed.
 	if err != nil {
@@ -56,7 +56,7 @@ func Prepare(r *wire.Request, view *topology.View) *Request {
 }
 
 // Refuse stands in for Prepare, for a request that is only to be answered with an error.
-func Refuse(r *wire.Request, cause error) *Request { return bind(&refusal{cause: cause}, r) }
+func (*Gateway) Refuse(r *wire.Request, cause error) *Request { return bind(&refusal{cause: cause}, r) }
 
 func bind(o operation, from *wire.Request) *Request {
 	r := o.request()
@@ -66,17 +66,22 @@ func bind(o operation, from *wire.Request) *Request {
 
 // preparer is the memory that one goroutine at a time reuses to check requests.
 type preparer struct {
-	// routes and lastKeepBest are right in view.
-	routes
-	lastKeepBest  checkedUpdate
-	lastTemplates checkedTemplates
+	// The checker's routes are right in view.
+	effectChecker
 	view          *topology.View
 	packer        command.Packer
-	transposer    tuple.Transposer
-	blocks        []byte
+	rooms         rooms
+	lastTemplates checkedTemplates
 }
 
-var preparers = sync.Pool{New: func() any { return &preparer{transposer: tuple.Transposer{Eager: threshold.Small}} }}
+func newPreparer(rooms rooms, view *topology.View) *preparer {
+	return &preparer{effectChecker: newEffectChecker(), rooms: rooms, view: view}
+}
+
+var preparers = sync.Pool{New: func() any { return newPreparer(nil, nil) }}
+
+// View is the one in which the request is checked.
+func (p *preparer) View() *topology.View { return p.view }
 
 func (p *preparer) prepare(from *wire.Request, placement tuple.Placement) (r *Request, err error) {
 	var to *route
@@ -85,20 +90,7 @@ func (p *preparer) prepare(from *wire.Request, placement tuple.Placement) (r *Re
 			return nil, err
 		}
 	}
-	switch {
-	case recallsMove(from):
-		r = bind(new(moveRecall), from)
-	case goesInSteps(from, p.view):
-		r = bind(newStepOperation(from), from)
-	case walksParked(from):
-		r = bind(new(requeueStep), from)
-	case from.Op == wire.OpWait && from.Judging != nil:
-		r = bind(new(verdict), from)
-	case isReceipt(from):
-		r = bind(new(receipt), from)
-	default:
-		r = bind(newOperation(from.Op, to != nil && to.span.IsDirected() && !usesAttempts(from)), from)
-	}
+	r = bind(p.rooms.operationFor(from, to != nil && to.span.IsDirected(), p.view), from)
 	r.placement, r.route = placement, to
 	if err := r.checkOptions(); err != nil {
 		return nil, err
@@ -196,4 +188,39 @@ func (r *Request) effectBytes() int {
 		size += len(u.Pattern) + len(u.Operand) + len(u.Expected) + len(u.Initial)
 	}
 	return size
+}
+
+func isReceipt(r *wire.Request) bool {
+	return r.Op == wire.OpAcknowledge && r.Name == "" && len(r.Pattern) == 0
+}
+
+// checkedTemplates have passed the check for jobs with this many fields.
+type checkedTemplates struct {
+	templates [][]byte
+	jobFields int
+}
+
+// checkReads checks the templates of a request that claims. Other requests' are ignored.
+func (p *preparer) checkReads(r *Request) error {
+	if !r.claims() || r.route == nil || len(r.Reads) == 0 {
+		r.Reads = nil
+		return nil
+	}
+	if len(r.Reads) > limits.Reads {
+		return errcode.New(errcode.TooLarge, "%d reads are more than the limit of %d", len(r.Reads), limits.Reads)
+	}
+	if last := &p.lastTemplates; last.jobFields == len(r.pattern.Fields) && slices.EqualFunc(last.templates, r.Reads, bytes.Equal) {
+		r.Reads = last.templates // the loop has these at hand
+		return nil
+	}
+	for i, template := range r.Reads {
+		if err := wire.CheckTemplate(template, len(r.pattern.Fields)); err != nil {
+			return errcode.New(errcode.From(err).Code, "read %d: %v", i, err)
+		}
+	}
+	p.lastTemplates = checkedTemplates{jobFields: len(r.pattern.Fields)}
+	for _, template := range r.Reads {
+		p.lastTemplates.templates = append(p.lastTemplates.templates, bytes.Clone(template)) // it lies in a whole frame
+	}
+	return nil
 }

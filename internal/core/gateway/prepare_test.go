@@ -15,9 +15,9 @@ func TestANamedTakeInAnyAreaCanBeAcknowledged(t *testing.T) {
 	require.NoError(t, err)
 	for _, area := range []wire.Area{wire.Waiting, wire.Parked, wire.Loading} {
 		digestOf := func(op wire.Op) uint64 {
-			p, err := (&preparer{view: new(topology.View)}).prepare(&wire.Request{Op: op, Area: area, Name: "a", Pattern: pattern}, tuple.Placement{Shards: 1})
+			p, err := preparerIn(new(topology.View)).prepare(&wire.Request{Op: op, Area: area, Name: "a", Pattern: pattern}, tuple.Placement{Shards: 1})
 			require.NoError(t, err)
-			return p.digest
+			return p.KnownDigests()[0]
 		}
 		require.Equal(t, digestOf(wire.OpInp), digestOf(wire.OpAcknowledge))
 	}
@@ -27,9 +27,9 @@ func TestANamedRequestMustRepeatItsDelay(t *testing.T) {
 	for _, op := range []wire.Op{wire.OpRelease, wire.OpFail} {
 		digests := map[uint64]bool{}
 		for _, millis := range []uint64{0, 1000, 2000} {
-			p, err := new(preparer).prepare(&wire.Request{Op: op, Name: "a", Claim: &wire.ClaimID{}, DelayMillis: millis}, tuple.Placement{Shards: 1})
+			p, err := preparerIn(nil).prepare(&wire.Request{Op: op, Name: "a", Claim: &wire.ClaimID{}, DelayMillis: millis}, tuple.Placement{Shards: 1})
 			require.NoError(t, err)
-			digests[p.digest] = true
+			digests[p.KnownDigests()[0]] = true
 		}
 		require.Len(t, digests, 3)
 	}

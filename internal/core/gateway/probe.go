@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/probe"
@@ -12,7 +13,35 @@ import (
 // Requests with one pattern share a probe that starts after they came. Package probe has the rounds.
 
 // workMemory is how long an unused queue remembers where it last found work.
-const workMemory = 10 * waitPollEvery
+const workMemory = time.Second
+
+// silentHomeEvery is how often a probe looks whether the home of a wide bag has fallen silent.
+const silentHomeEvery = 500 * time.Millisecond
+
+// prober has the probes of one gateway.
+type prober struct {
+	*Gateway
+	probes map[probeKey]*probeQueue
+	unrest probe.Unrest
+	// hasPlacedTakers reports whether a reservation pool for the query has a place in memory.
+	hasPlacedTakers func(queryKey) bool
+}
+
+// newProber does not call hasPlacedTakers, which reports whether a reservation pool for a query has a place in memory.
+func newProber(g *Gateway, hasPlacedTakers func(queryKey) bool) *prober {
+	return &prober{Gateway: g, probes: map[probeKey]*probeQueue{}, hasPlacedTakers: hasPlacedTakers}
+}
+
+// awaitsMatch reports whether some request waits for a match of the query.
+func (g *prober) awaitsMatch(key queryKey) bool {
+	return g.probes[probeKey{key, probeUntilMatch}] != nil
+}
+
+// probeKey is what the requests that share a probe have in common.
+type probeKey struct {
+	queryKey
+	mode probeMode
+}
 
 type probeMode uint8
 
@@ -40,9 +69,22 @@ type probeQueue struct {
 
 // probeScope is where a probe looks, and for what. The key's pattern is those of all its stages.
 type probeScope struct {
-	key    queryKey
+	key    probeKey
 	stages []stage
 }
+
+// emptyScope has no pattern yet.
+func emptyScope(space uint64, area wire.Area) probeScope {
+	return probeScope{key: probeKey{queryKey: queryKey{space: space, area: area}}}
+}
+
+// scopeOf is the matches of a request's pattern.
+func scopeOf(r *Request) probeScope {
+	return probeScope{key: probeKey{queryKey: r.queryKey()}, stages: []stage{{r.Area, r.text, r.knownSpan()}}}
+}
+
+// passOverPaused leaves the matches in paused bags out of the scope.
+func (s *probeScope) passOverPaused() { s.key.isForJobs = true }
 
 // stage is a pattern and its span. A probe starts from the latest span that the gateway has heard of.
 type stage struct {
@@ -60,8 +102,8 @@ func (s *probeScope) include(area wire.Area, pattern string, where span.Span) {
 // sharedProbe is one probe and the requests that wait for it.
 type sharedProbe struct {
 	probeScope
-	gateway *Gateway
-	queue   *probeQueue
+	room  *prober
+	queue *probeQueue
 
 	members []probeMember
 	// left counts the members that still wait.
@@ -100,6 +142,15 @@ type probeSeat struct {
 	found stage
 }
 
+// isTaken reports whether the seat is in a probe.
+func (s *probeSeat) isTaken() bool { return s.probe != nil }
+
+// Lack is what no shard has, once a probe for work has ended with None.
+func (s *probeSeat) Lack() wire.Lack { return s.lack }
+
+// foundIn returns the pattern that has work, once a probe for work has ended with some.
+func (s *probeSeat) foundIn() (area wire.Area, pattern string) { return s.found.area, s.found.pattern }
+
 func (s *probeSeat) needs(shards func(uint32) bool) bool {
 	return s.probe != nil && s.probe.asksAny(shards)
 }
@@ -115,13 +166,13 @@ func (s *probeSeat) leave() {
 	case p.left > 0:
 	case p.started:
 		p.finish(nil)
-	case p.place.list != nil:
+	case p.place.isEntered():
 		p.resume()
 	}
 }
 
 // probeFor calls done with a match, None or a refusal, unless the seat is left first.
-func (g *Gateway) probeFor(seat *probeSeat, scope probeScope, mode probeMode, done func(*command.Outcome)) {
+func (g *prober) probeFor(seat *probeSeat, scope probeScope, mode probeMode, done func(*command.Outcome)) {
 	scope.key.mode = mode
 	queue := g.probes[scope.key]
 	if queue == nil {
@@ -130,7 +181,7 @@ func (g *Gateway) probeFor(seat *probeSeat, scope probeScope, mode probeMode, do
 	}
 	p := queue.next
 	if p == nil {
-		p = &sharedProbe{probeScope: scope, gateway: g, queue: queue}
+		p = &sharedProbe{probeScope: scope, room: g, queue: queue}
 		queue.next, p.place = p, g.places.newPlace(p, scope.fannedBytes())
 		if queue.running > 0 {
 			g.after(0, p.start)
@@ -170,13 +221,11 @@ func (s *probeScope) asksAny(shards func(uint32) bool) bool {
 }
 
 func (p *sharedProbe) start() {
-	g, pattern := p.gateway, p.key
-	pattern.mode = 0
-	switch pool := g.pools[pattern]; {
-	case p.started || p.place.list != nil:
+	switch g := p.room; {
+	case p.started || p.place.isEntered():
 	case p.left == 0:
 		p.resume()
-	case pool != nil && g.places.holds(&pool.place) && p.key.mode == probeNone && p.queue.running == 0:
+	case p.key.mode == probeNone && p.queue.running == 0 && g.hasPlacedTakers(p.key.queryKey):
 		// The pool's takers wait for this probe, which therefore shares its turn.
 		g.places.hold(&p.place, g.env.Now())
 		p.resume()
@@ -189,23 +238,23 @@ func (p *sharedProbe) start() {
 func (p *sharedProbe) suspend() {
 	p.stopRounds()
 	p.queue.running--
-	places, next := &p.gateway.places, p.queue.next
+	places, next := &p.room.places, p.queue.next
 	if next == nil {
-		next = &sharedProbe{probeScope: p.probeScope, gateway: p.gateway, queue: p.queue}
+		next = &sharedProbe{probeScope: p.probeScope, room: p.room, queue: p.queue}
 		p.queue.next, next.place = next, places.newPlace(next, p.place.bytes)
 	}
 	for _, member := range p.takeMembers() {
 		next.seat(member)
 	}
 	places.leave(&p.place)
-	if next.place.list == nil {
-		places.queue(&next.place, &places.returning)
+	if !next.place.isEntered() {
+		places.requeue(&next.place)
 	}
 }
 
 func (p *sharedProbe) tenancy() tenancy {
 	t := tenancy{popular: p.left > 1, dry: p.key.mode == probeUntilMatch && p.rounds != nil && p.rounds.IsDry()}
-	t.restless = p.gateway.places.queuedBytes > 0 && p.asksAny(p.gateway.links.IsStuck)
+	t.restless = p.room.places.hasQueue() && p.asksAny(p.room.links.IsStuck)
 	return t
 }
 
@@ -222,7 +271,7 @@ func (p *sharedProbe) resume() {
 
 // startRounds starts the probe, or starts it again because its span has changed.
 func (p *sharedProbe) startRounds() {
-	g := p.gateway
+	g := p.room
 	if p.rounds != nil {
 		p.rounds.Stop()
 	}
@@ -262,8 +311,8 @@ func (p *sharedProbe) startRounds() {
 
 // watchHomes keeps a silent home from hiding the matches on parts that the gateway has not heard of. "None" still needs that home.
 func (p *sharedProbe) watchHomes(rounds *probe.Probe) {
-	g := p.gateway
-	g.after(homePollEvery, func() {
+	g := p.room
+	g.after(silentHomeEvery, func() {
 		switch {
 		case p.rounds != rounds || p.aside.probe != nil:
 		case slices.ContainsFunc(p.stages[0].span.Homes(), g.links.IsStuck):
@@ -275,7 +324,7 @@ func (p *sharedProbe) watchHomes(rounds *probe.Probe) {
 }
 
 func (p *sharedProbe) refreshStages() {
-	g := p.gateway
+	g := p.room
 	if p.key.mode == probeUntilMatch && p.follower == nil {
 		p.follower = g.spans.Follow(p.stages[0].span, func(span.Span) { p.startRounds() })
 	}
@@ -303,7 +352,7 @@ func (p *sharedProbe) stopRounds() {
 // pace begins with the shard that last had work, since a wait asks again and again while there is some.
 // A wait that knows of none may be over, and that has to be found out within the time-out of one request.
 func (p *sharedProbe) pace(round probe.Round, ask func(index int)) probe.Pacer {
-	switch g, patternBytes, count := p.gateway, len(p.key.pattern), len(p.rounds.Shards); {
+	switch g, patternBytes, count := p.room, len(p.key.pattern), len(p.rounds.Shards); {
 	case round == probe.Confirming:
 		p.queue.foundWork = false
 		return g.fanOutWide(0, count, ask)
@@ -319,7 +368,7 @@ func (p *sharedProbe) pace(round probe.Round, ask func(index int)) probe.Pacer {
 // checkSpans asks a home what has changed, while the probe goes on. That starts again only if a shard has
 // joined its span, or if it waits for one that has left. stages has one for each of its shards.
 func (p *sharedProbe) checkSpans(stages []*stage, home uint32, epoch uint64) {
-	rounds, spans := p.rounds, p.gateway.spans
+	rounds, spans := p.rounds, p.room.spans
 	awaitsLeaver := func() bool {
 		for i, shard := range rounds.Shards {
 			if !rounds.IsDryAt(i) && !spans.Current(stages[i].span).Has(shard) {
@@ -370,7 +419,7 @@ func (p *sharedProbe) lackOfAll() wire.Lack {
 
 func (p *sharedProbe) finish(outcome *command.Outcome) {
 	p.stopRounds()
-	p.gateway.places.leave(&p.place)
+	p.room.places.leave(&p.place)
 	p.queue.running--
 	if p.queue.next != nil {
 		p.queue.next.start()
@@ -396,7 +445,7 @@ func (p *sharedProbe) tellMembers(outcome *command.Outcome) {
 
 // dropQueue forgets a queue that has become idle, unless it is used again in time.
 func (p *sharedProbe) dropQueue() {
-	g, key, queue, started := p.gateway, p.key, p.queue, p.queue.started
+	g, key, queue, started := p.room, p.key, p.queue, p.queue.started
 	if !queue.foundWork {
 		delete(g.probes, key)
 		return

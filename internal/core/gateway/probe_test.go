@@ -3,35 +3,15 @@ package gateway
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/consensus"
-	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
-
-// lone is a node that leads every shard, and whose clock stands still.
-type lone struct{ env.Env }
-
-func (lone) Now() time.Duration                    { return time.Hour }
-func (lone) Wall() time.Time                       { return time.Unix(1e9, 0) }
-func (lone) Random() uint64                        { return 1 }
-func (lone) Self() topology.NodeID                 { return 1 }
-func (lone) Send(string, env.Lane, []byte)         {}
-func (lone) Leader(uint32) (topology.NodeID, bool) { return 1, true }
-func (lone) View() *topology.View                  { return nil }
-func (lone) Neighbour() topology.NodeID            { return 0 }
-func (lone) Refresh(uint32)                        {}
-
-type loneRouter struct{ lone }
-
-func (loneRouter) Send(topology.NodeID, []byte, []byte) {}
 
 // scriptedShard says Dry to a watch unless it has a match, and keeps a recheck until told.
 type scriptedShard struct {
@@ -64,8 +44,12 @@ func (s *scriptedShard) sayDry() {
 	s.watch.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Dry}, Token: s.token})
 }
 
+func newLoneProber(links *link.Links) *prober {
+	return newProber(newKernel(lone{}, links, nil, 1<<30, nil), func(queryKey) bool { return false })
+}
+
 func everywhere(shards int) probeScope {
-	return probeScope{stages: []stage{{span: span.Of(tuple.MustParsePattern(encode(tuple.Int)), &tuple.Placement{Shards: uint32(shards)})}}}
+	return probeScope{stages: []stage{{span: span.Of(tuple.MustParsePattern(encodeValues(tuple.Int)), &tuple.Placement{Shards: uint32(shards)})}}}
 }
 
 func TestAWatchThatStartsAgainDuringRoundTwoCannotConfirmNone(t *testing.T) {
@@ -79,7 +63,7 @@ func TestAWatchThatStartsAgainDuringRoundTwoCannotConfirmNone(t *testing.T) {
 		links.OpenServer(uint32(i), &shards[i])
 	}
 	var status command.Status
-	New(lone{}, links, nil, 0).probeFor(&probeSeat{}, everywhere(len(shards)), probeOnce, func(o *command.Outcome) { status = o.Status })
+	newLoneProber(links).probeFor(&probeSeat{}, everywhere(len(shards)), probeOnce, func(o *command.Outcome) { status = o.Status })
 	settle()
 
 	// One shard that round two has yet to ask held a match under a new leader. That match went
@@ -98,4 +82,29 @@ func TestAWatchThatStartsAgainDuringRoundTwoCannotConfirmNone(t *testing.T) {
 		}
 	}
 	require.Equal(t, command.Done, status)
+}
+
+func TestAWaitAsksOnlyTheShardThatLastHadWork(t *testing.T) {
+	links := link.New(lone{}, loneRouter{})
+	shards := make([]scriptedShard, 2*fanWidth)
+	for i := range shards {
+		links.OpenServer(uint32(i), &shards[i])
+	}
+	g := newLoneProber(links)
+	countDry := func() (dry uint64) {
+		var status command.Status
+		g.probeFor(&probeSeat{}, everywhere(len(shards)), probeWork, func(o *command.Outcome) { status = o.Status })
+		for links.Flush() {
+		}
+		require.Equal(t, command.Done, status)
+		for i := range shards {
+			dry, shards[i].token = dry+shards[i].token, 0
+		}
+		return dry
+	}
+	shards[3].hasMatch = true
+	require.Positive(t, countDry())
+	require.Zero(t, countDry())
+	shards[3].hasMatch, shards[2].hasMatch = false, true
+	require.EqualValues(t, len(shards)-1, countDry(), "the search goes on round all the shards")
 }

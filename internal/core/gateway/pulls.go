@@ -49,7 +49,7 @@ type pull struct {
 }
 
 // joinPull adds a reader to the pull with this key, and reports whether that is new. It returns nil if there is no room for it.
-func (g *Gateway) joinPull(key pullKey, reader *watch) (p *pull, place *list.Element, isNew bool) {
+func (g *watchRoom) joinPull(key pullKey, reader *watch) (p *pull, place *list.Element, isNew bool) {
 	if p = g.pulls.byKey[key]; p == nil {
 		if g.trimPulls(); !g.hasRoomForPull(reader.client) {
 			return nil, nil, false
@@ -64,14 +64,14 @@ func (g *Gateway) joinPull(key pullKey, reader *watch) (p *pull, place *list.Ele
 	return p, p.readers.PushBack(reader), isNew
 }
 
-func (g *Gateway) hasRoomForPull(c *Client) bool {
+func (g *watchRoom) hasRoomForPull(c *Client) bool {
 	s, share := &g.pulls, g.memory/pullShare
 	return s.bytes <= share || s.bytes <= 2*share && s.clients[c]*max(len(s.clients), 2) <= share
 }
 
 func (k *pullKey) callBytes() int { return fannedBytes(1, len(k.pattern)+len(k.position)) }
 
-func (g *Gateway) startPull(key pullKey, pattern []byte) *pull {
+func (g *watchRoom) startPull(key pullKey, pattern []byte) *pull {
 	if g.pulls.byKey == nil {
 		g.pulls.byKey, g.pulls.clients = map[pullKey]*pull{}, map[*Client]int{}
 	}
@@ -101,7 +101,7 @@ func (g *Gateway) startPull(key pullKey, pattern []byte) *pull {
 
 func (s *pulls) weigh(p *pull, weight int) { s.bytes, p.weight = s.bytes+weight-p.weight, weight }
 
-func (g *Gateway) leavePull(p *pull, place *list.Element) {
+func (g *watchRoom) leavePull(p *pull, place *list.Element) {
 	client := p.readers.Remove(place).(*watch).client
 	if g.pulls.clients[client] -= p.callBytes(); g.pulls.clients[client] == 0 {
 		delete(g.pulls.clients, client)
@@ -116,7 +116,7 @@ func (g *Gateway) leavePull(p *pull, place *list.Element) {
 }
 
 // retirePull lets no further reader join a pull, and ends it unless it has some.
-func (g *Gateway) retirePull(p *pull) {
+func (g *watchRoom) retirePull(p *pull) {
 	if g.pulls.byKey[p.pullKey] == p {
 		delete(g.pulls.byKey, p.pullKey)
 	}
@@ -130,7 +130,7 @@ func (g *Gateway) retirePull(p *pull) {
 	g.pulls.weigh(p, 0)
 }
 
-func (g *Gateway) trimPulls() {
+func (g *watchRoom) trimPulls() {
 	for s := &g.pulls; s.idle.Len() > 0; {
 		oldest := s.idle.Front().Value.(*pull)
 		if s.bytes <= g.memory/pullShare/2 && g.env.Now()-oldest.idleSince < pullLinger {
@@ -141,7 +141,7 @@ func (g *Gateway) trimPulls() {
 }
 
 // flushWatches lets one reply have all the answers of a turn.
-func (g *Gateway) flushWatches() {
+func (g *watchRoom) flushWatches() {
 	for len(g.pulls.due) > 0 {
 		due := g.pulls.due
 		g.pulls.due = nil

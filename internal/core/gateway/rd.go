@@ -4,24 +4,33 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 )
 
+// operationFor returns the operation of an rd or rdp.
+func (rs *reads) operationFor(isDirected bool) operation {
+	if isDirected {
+		return &directedRead{room: rs}
+	}
+	return &openRead{room: rs}
+}
+
 // directedRead is an rd or rdp on one shard.
 type directedRead struct {
 	readOnly
+	room *reads
 	read read
 }
 
 func (o *directedRead) start() {
 	if o.isWide() || o.passesOverPaused() {
-		o.runAs(new(openRead))
+		o.runAs(&openRead{room: o.room})
 		return
 	}
-	o.read = read{reader: o, lookup: o.gateway.reads.lookups.find(o.query(), &o.placement), blocks: !o.probes(), takesDigest: o.Digests}
-	o.gateway.reads.start(&o.read)
+	o.read = read{reader: o, lookup: o.room.lookups.find(o.query(), &o.placement), blocks: !o.probes(), takesDigest: o.Digests}
+	o.room.start(&o.read)
 }
 
 func (o *directedRead) heard(r *read) {
 	if r.outcome.Status == command.Wide {
-		o.runAs(new(openRead))
+		o.runAs(&openRead{room: o.room})
 	} else {
 		o.concludeRead(r.outcome)
 	}
@@ -34,6 +43,7 @@ func (o *directedRead) needs(shards func(uint32) bool) bool { return shards(o.sp
 // openRead is an rd or rdp whose match may be on several shards.
 type openRead struct {
 	readOnly
+	room *reads
 	seat probeSeat
 }
 
@@ -42,11 +52,15 @@ func (o *openRead) start() {
 	if o.probes() {
 		mode = probeOnce
 	}
-	scope := o.probeScope()
-	scope.key.isForJobs = o.passesOverPaused()
-	o.gateway.probeFor(&o.seat, scope, mode, func(outcome *command.Outcome) { o.concludeRead(&readOutcome{Outcome: *outcome}) })
+	scope := scopeOf(&o.Request)
+	if o.passesOverPaused() {
+		scope.passOverPaused()
+	}
+	o.room.prober.probeFor(&o.seat, scope, mode, func(outcome *command.Outcome) { o.concludeRead(&readOutcome{Outcome: *outcome}) })
 }
 
 func (o *openRead) leave() { o.seat.leave() }
 
 func (o *openRead) needs(shards func(uint32) bool) bool { return o.seat.needs(shards) }
+
+func (*openRead) isOpenRequest() {}

@@ -13,36 +13,40 @@ import (
 // readersEvery is well under the time after which a leader takes a view for abandoned.
 const readersEvery = 500 * time.Millisecond
 
-// noteView comes when the client is given a shard's cursor.
-func (c *Client) noteView(shard uint32, cursor []byte) {
+// scanner is a client that scans one shard.
+type scanner struct {
+	client *Client
+	shard  uint32
+}
+
+// noteView is called when a client is given a shard's cursor.
+func (g *queryRoom) noteView(s scanner, cursor []byte) {
 	at, _ := command.ReadCursor(cursor)
-	views := c.views[shard]
+	views := g.views[s]
 	place, isKnown := slices.BinarySearch(views, at.View)
 	if at.View == 0 || isKnown {
 		return
 	}
-	if c.views == nil {
-		c.views = map[uint32][]uint64{}
-	}
-	if c.views[shard] = slices.Insert(views, place, at.View); len(views) == 0 {
-		c.reportViewsSoon(shard)
+	if g.views[s] = slices.Insert(views, place, at.View); len(views) == 0 {
+		g.reportViewsSoon(s)
 	}
 }
 
-func (c *Client) reportViewsSoon(shard uint32) {
-	c.gateway.after(readersEvery, func() {
-		if !c.isOpen() {
+func (g *queryRoom) reportViewsSoon(s scanner) {
+	g.after(readersEvery, func() {
+		if !s.client.isOpen() {
+			delete(g.views, s)
 			return
 		}
-		c.gateway.call(shard, &command.Readers{Views: slices.Clone(c.views[shard])}, func(a *command.Answer) {
-			c.views[shard] = slices.DeleteFunc(c.views[shard], func(view uint64) bool {
+		g.call(s.shard, &command.Readers{Views: slices.Clone(g.views[s])}, func(a *command.Answer) {
+			g.views[s] = slices.DeleteFunc(g.views[s], func(view uint64) bool {
 				_, hasEnded := slices.BinarySearch(a.Claims, view)
 				return hasEnded
 			})
-			if len(c.views[shard]) > 0 {
-				c.reportViewsSoon(shard)
+			if len(g.views[s]) > 0 {
+				g.reportViewsSoon(s)
 			} else {
-				delete(c.views, shard)
+				delete(g.views, s)
 			}
 		})
 	})

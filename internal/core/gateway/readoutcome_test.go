@@ -28,7 +28,7 @@ func TestALargeMatchIsFetchedOnceAndThenOnlyChecked(t *testing.T) {
 	digest := wire.AppendDigest(nil, new(wire.DigestOf(large)))
 	require.Equal(t, digest, claimReads(found(large, 1)))
 	require.Equal(t, digest, claimReads(versions(1)))
-	require.Less(t, r.gateway.reads.lookups.bytes, largeMatch)
+	require.Less(t, r.gateway.wiring.reads.Bytes(), largeMatch)
 
 	r.pass(steadyAfter)
 	require.Equal(t, digest, claimReads(versions(1)))

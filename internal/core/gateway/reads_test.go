@@ -80,24 +80,6 @@ func TestABlockingReadWhoseMatchHasGoneWaits(t *testing.T) {
 	require.True(t, call.withdrawn)
 }
 
-func TestCopiesStayWithinTheirMemory(t *testing.T) {
-	r := newRig(t, wire.LatestVersion)
-	r.gateway.reads.lookups.maxBytes = 64 << 10
-	most := 0
-	for i := range 100 {
-		r.keepCopy(encode(i, tuple.String), encode(i, strings.Repeat("x", 4<<10)))
-		kept := 0
-		for _, l := range r.gateway.reads.lookups.byQuery {
-			if l.copy != nil {
-				kept += len(l.copy.outcome.Tuples)
-			}
-		}
-		require.Less(t, kept, 64<<10)
-		most = max(most, kept)
-	}
-	require.Greater(t, most, 32<<10)
-}
-
 // claimJob7 plays a claim with reads up to the point at which it has committed.
 func claimJob7(r *rig, w *worker, lease *wire.Lease) {
 	w.send(wire.Request{Op: wire.OpClaim, Pattern: anyJob, Reads: paramOfJob, Lease: lease})

@@ -2,27 +2,11 @@ package gateway
 
 import (
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/errcode"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // moveRecall is a named move whose target no longer exists. It moves nothing, and gives the answer that its name has, if any.
 type moveRecall struct{ Request }
-
-// recallsMove reports whether a request has only the name of its target, in Body.
-func recallsMove(r *wire.Request) bool {
-	return r.Op == wire.OpMove && r.ToSpace == 0 && len(r.Body) > 0 && r.Name != ""
-}
-
-// targetName is the name of the space that a move writes to.
-func (r *Request) targetName(view *topology.View) string {
-	if recallsMove(r.Request) {
-		return string(r.Body)
-	}
-	to, _ := view.SpaceByID(targetOf(r.Request))
-	return to.Name
-}
 
 func (o *moveRecall) start() {
 	if o.span.IsDirected() {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"encoding/json"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -76,7 +77,7 @@ func (r *Request) hold(shard uint32, outcome *command.Outcome) []wire.ClaimID {
 		claims[i] = wire.ClaimID{Shard: shard, Secret: outcome.Secret + uint64(i)}
 	}
 	if !r.lease().Detached {
-		r.gateway.holdingsOn(shard).addWon(r.client, outcome.Secret, outcome.Count, r.isFirstCopy)
+		r.gateway.leases.holdingsOn(shard).addWon(&r.client.holder, outcome.Secret, outcome.Count, r.isFirstCopy)
 	}
 	return claims
 }
@@ -131,10 +132,10 @@ func (g *Gateway) isIsolated() bool {
 func (r *Request) suggestMoveToCatalog() { r.suggestMove(r.gateway.cluster.View().Shards) }
 
 // reply ends the request, unless it has ended already. Claimed jobs first get their reads.
-func (r *Request) reply(reply *wire.Reply) { r.replyAfter(nil, reply) }
+func (r *Request) reply(reply *wire.Reply) { r.replyAfter(r.gateway.rooms, reply) }
 
-// replyAfter is reply, for claims that may have been announced by a notice.
-func (r *Request) replyAfter(notice *commitNotice, reply *wire.Reply) {
+// replyAfter is reply, with a reader of its own for the claimed jobs' reads.
+func (r *Request) replyAfter(reader claimReader, reply *wire.Reply) {
 	reply.HeldBack = reply.HeldBack || r.wasMostlyHeld()
 	r.notePause(reply)
 	r.noteVainPoll(reply)
@@ -142,17 +143,34 @@ func (r *Request) replyAfter(notice *commitNotice, reply *wire.Reply) {
 	case r.ended:
 	case len(r.otherDigests) > 0 && reply.Code == string(errcode.IDMismatch):
 		r.Area = r.askedArea
-		again := Prepare(r.Request, r.gateway.cluster.View())
+		again := r.gateway.Prepare(r.Request, r.gateway.cluster.View())
 		again.digest, again.otherDigests = r.otherDigests[0], r.otherDigests[1:]
-		r.end()
-		r.client.run(again)
+		r.handOver(again)
 	case r.awaitsArrivals(reply):
 	case len(reply.Claims) > 0 && len(r.Reads) > 0 && !r.Cancel:
-		r.end()
-		r.client.run(newClaimReads(r, reply, notice))
+		next, kept := reader.readFor(r)
+		*kept = *reply
+		r.handOver(next)
 	default:
 		r.client.noteAnswered(r)
 		r.client.send(r.Request, reply)
 		r.end()
 	}
+}
+
+func (r *Request) replyJSON(value any) {
+	body, _ := json.Marshal(value) // plain data
+	r.reply(&wire.Reply{Body: body})
+}
+
+// awaitsArrivals sees a request's reply, and reports whether that is a move's "none", which it will send later.
+func (r *Request) awaitsArrivals(reply *wire.Reply) bool {
+	if !r.ships() || reply.Count > 0 || reply.FromLoad || reply.Code != "" {
+		return false
+	}
+	o, ok := r.operation.(shipper)
+	if ok {
+		o.awaitArrivals()
+	}
+	return ok
 }

@@ -38,7 +38,7 @@ type reporter struct {
 
 func (s *holdings) hasQueue() bool { return len(s.open)+len(s.closed) > 0 }
 
-func (g *Gateway) tickHoldings() {
+func (g *leaseKeeper) tickHoldings() {
 	queues, beatGap := 0, heartbeatEvery
 	for _, s := range g.holdings {
 		if s.hasQueue() && !s.isReporting {
@@ -66,7 +66,7 @@ func (s *holdings) beat() {
 		return
 	}
 	s.heartbeats++
-	s.gateway.call(s.shard, beat, func(a *command.Answer) {
+	s.keeper.links.Call(s.shard, beat, func(a *command.Answer) {
 		if s.heartbeats--; s.wasAccepted(beat.Token, a) && beat.Token == s.token {
 			s.heard = max(s.heard, beat.Heard+uint64(len(a.Claims)/2))
 			s.dropEnded(a)
@@ -86,7 +86,7 @@ func (s *holdings) wasAccepted(sent uint64, a *command.Answer) bool {
 // report sends the fresh claims that are due, and about `most` from the queues. Open connections get the larger
 // part, so that a worker's arrival is usually known before its departure.
 func (s *holdings) report(most int) {
-	now := s.gateway.env.Now()
+	now := s.keeper.env.Now()
 	hasFresh := len(s.fresh) > 0 && now >= max(s.freshAt, s.fresh[0].at+freshFor)
 	if !hasFresh && !s.hasQueue() {
 		return
@@ -102,7 +102,7 @@ func (s *holdings) report(most int) {
 	}
 	s.serial++
 	s.isReporting, report.Serial = true, s.serial
-	s.gateway.call(s.shard, report, func(a *command.Answer) {
+	s.keeper.links.Call(s.shard, report, func(a *command.Answer) {
 		if s.isReporting = false; s.wasAccepted(report.Token, a) {
 			s.noteAnswered(report)
 			s.dropEnded(a)
@@ -156,7 +156,7 @@ func (s *holdings) takeTurn(h *holding) []uint64 {
 		return cutTurn(&h.untold)
 	}
 	secrets := cutTurn(&h.listed)
-	s.gateway.listedClaims -= len(secrets)
+	s.keeper.listedClaims -= len(secrets)
 	for _, secret := range secrets {
 		h.claims.add(secret, 1, command.ClaimListed)
 	}

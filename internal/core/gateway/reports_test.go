@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -59,7 +58,7 @@ func TestAClaimIsReportedOnceToEachLeaderAndOnceAtItsConnectionsEnd(t *testing.T
 	requireTold(t, r.lead(9, 5*time.Second), count, command.ConnectionClosed, command.ClaimKnown)
 	r.pass(time.Second)
 	require.Empty(t, r.heartbeats)
-	require.False(t, r.gateway.holdsClaims())
+	require.False(t, r.gateway.leases.holdsClaims())
 }
 
 func TestASlowLeaderGetsNoFurtherReportsAndADeafGatewayStopsItsHeartbeats(t *testing.T) {
@@ -90,7 +89,7 @@ func TestAHangUpAfterAMoveIsReportedAsThat(t *testing.T) {
 	w := r.connect(1)
 	w.win(1, 1)
 	r.lead(7, time.Second)
-	w.client.mayLeaveUntil = r.now + leavesWithin
+	w.client.expectMove()
 	w.client.Close()
 	requireTold(t, r.lead(7, time.Second), 1, command.ConnectionSentAway, command.ClaimKnown)
 }
@@ -101,11 +100,11 @@ func TestAHeartbeatTellsOfClaimsThatOthersHaveEnded(t *testing.T) {
 	claims := w.win(1, 2)
 	r.lead(7, time.Second)
 	r.pass(2 * heartbeatEvery)
-	r.heartbeats[0].answer(command.Answer{Outcome: doneOutcome, Token: 7, Claims: []uint64{w.client.connection, 2}})
+	r.heartbeats[0].answer(command.Answer{Outcome: doneOutcome, Token: 7, Claims: []uint64{w.client.Holder().Connection(), 2}})
 	r.pass(2 * heartbeatEvery)
 	require.Equal(t, &command.Heartbeat{Token: 7, Heard: 1}, r.heartbeats[len(r.heartbeats)-1].command)
-	require.True(t, w.client.mayHold(claims[0]))
-	require.False(t, w.client.mayHold(claims[1]))
+	require.True(t, r.gateway.leases.mayHold(w.client.Holder(), claims[0]))
+	require.False(t, r.gateway.leases.mayHold(w.client.Holder(), claims[1]))
 }
 
 func TestALongListOfClaimsIsReportedByPartsAndPassedByShortOnes(t *testing.T) {
@@ -117,13 +116,15 @@ func TestALongListOfClaimsIsReportedByPartsAndPassedByShortOnes(t *testing.T) {
 	heavy, _ := r.gateway.Connect(&worker{}, &wire.Hello{Version: wire.Version, Client: 1, Claims: long})
 	light, _ := r.gateway.Connect(&worker{}, &wire.Hello{Version: wire.Version, Client: 3, Claims: []wire.ClaimID{{Secret: 1}}})
 	r.pass(time.Second)
-	require.LessOrEqual(t, len(slices.Collect(r.gateway.holdings[0].of(heavy).claims.sorted())), queuedPerTick)
-	require.Equal(t, light.connection, r.reports[0].command.(*command.Report).Holdings[1].Connection)
-	require.True(t, heavy.mayHold(long[len(long)-1]))
+	unreported, _ := r.gateway.leases.unreported(0)
+	require.LessOrEqual(t, len(long)-unreported, queuedPerTick)
+	require.Equal(t, light.Holder().Connection(), r.reports[0].command.(*command.Report).Holdings[1].Connection)
+	require.True(t, r.gateway.leases.mayHold(heavy.Holder(), long[len(long)-1]))
 
 	requireTold(t, r.lead(7, time.Second), len(long)+1, command.ConnectionOpen, command.ClaimListed)
 	requireTold(t, r.lead(9, time.Second), len(long)+1, command.ConnectionOpen, command.ClaimKnown)
-	require.Zero(t, r.gateway.listedClaims)
+	unreported, _ = r.gateway.leases.unreported(0)
+	require.Zero(t, unreported)
 }
 
 func TestHeartbeatsNameAClientWhoseRetriedClaimIsHeldBack(t *testing.T) {
@@ -153,8 +154,8 @@ func TestAClaimThatAnotherConnectionHasEndedIsKnownAsThatAtOnce(t *testing.T) {
 	_, call := expectCall[*command.Settle](r)
 	call.answer(status(command.Done))
 	other.expectReply()
-	require.False(t, w.client.mayHold(claims[0]))
-	require.True(t, w.client.mayHold(claims[1]))
+	require.False(t, r.gateway.leases.mayHold(w.client.Holder(), claims[0]))
+	require.True(t, r.gateway.leases.mayHold(w.client.Holder(), claims[1]))
 }
 
 func TestADeadWorkerIsReportedPromptlyBehindACrowd(t *testing.T) {
@@ -162,7 +163,8 @@ func TestADeadWorkerIsReportedPromptlyBehindACrowd(t *testing.T) {
 	for name, stir := range map[string]func(r *rig, crowd []*worker) (token uint64){
 		"that a new leader must hear of": func(r *rig, _ []*worker) uint64 {
 			r.lead(9, 2*heartbeatEvery)
-			require.Greater(t, len(r.gateway.holdings[r.shardOf(anyJob)].open), machines/4)
+			_, waiting := r.gateway.leases.unreported(r.shardOf(anyJob))
+			require.Greater(t, waiting, machines/4)
 			return 9
 		},
 		"that has died on one connection": func(_ *rig, crowd []*worker) uint64 {
@@ -185,7 +187,7 @@ func TestADeadWorkerIsReportedPromptlyBehindACrowd(t *testing.T) {
 
 			dead.client.Close()
 			require.Contains(t, r.lead(token, 2*env.TickInterval),
-				command.Holding{Connection: dead.client.connection, Client: machines + 2, State: command.ConnectionClosed, Claims: []uint64{1 << 40}})
+				command.Holding{Connection: dead.client.Holder().Connection(), Client: machines + 2, State: command.ConnectionClosed, Claims: []uint64{1 << 40}})
 		})
 	}
 }
@@ -205,7 +207,7 @@ func TestAHangUpAfterAnEvacuationIsReportedAsAMove(t *testing.T) {
 	w.client, _ = r.gateway.Connect(w, &wire.Hello{Version: wire.Version, Client: 1, Machine: "machine", Process: 1, Resends: true})
 	w.win(1, 1)
 	r.lead(7, time.Second)
-	(&Balancer{gateway: r.gateway}).Evacuate([]string{"elsewhere"})
+	r.gateway.NewBalancer().Evacuate([]string{"elsewhere"})
 	w.client.Close()
 	requireTold(t, r.lead(7, time.Second), 1, command.ConnectionSentAway, command.ClaimKnown)
 }
@@ -232,15 +234,15 @@ func TestAHangUpAfterAdviceToMoveIsReportedAsThatOnlyForAWhile(t *testing.T) {
 			r.lead(7, leavesWithin+heartbeatEvery)
 		}, command.ConnectionClosed},
 		"it follows the balancer": {func(r *rig, w *worker) {
-			balancer := NewBalancer(r.gateway)
-			balancer.moves = []move{{w.client, "other:7400"}}
+			balancer := r.gateway.NewBalancer()
+			relocator(balancer)(1)
 			balancer.Tick(func(topology.Census) {})
 			r.lead(7, 5*time.Second) // This is the longest trial of the advised node.
 		}, command.ConnectionSentAway},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, wire.LatestVersion)
-			w := r.connect(1)
+			w := r.connectFrom("machine", 1)
 			w.win(5, 1)
 			c.before(r, w)
 			w.client.Close()

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/link"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A client that changes nodes may have won claims of which it has not heard, and so cannot list. Only its retry
@@ -17,11 +16,10 @@ type retry struct {
 	call   *link.Call
 }
 
-func (r *Request) noteIfRetry(call *link.Call) {
-	if r.Op == wire.OpClaim && !r.isFirstCopy && call.Unsent() {
-		s := r.gateway.holdingsOn(call.Shard())
-		s.retries = append(s.retries, retry{r.client.id, call})
-	}
+// noteRetry has heartbeats name a client for as long as its call is unsent.
+func (g *leaseKeeper) noteRetry(client uint64, call *link.Call) {
+	s := g.holdingsOn(call.Shard())
+	s.retries = append(s.retries, retry{client, call})
 }
 
 // retryingClients returns, in order, those whose retries still wait.

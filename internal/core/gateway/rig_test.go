@@ -28,7 +28,7 @@ type rig struct {
 	placement tuple.Placement
 	links     *link.Links
 	servers   []*link.Server
-	gateway   *Gateway
+	gateway   *Whole
 	// calls have reached a leader and have not been expected yet.
 	calls []*leaderCall
 	// leaderChecks are kept apart, and answered only by the tests that care.
@@ -174,18 +174,41 @@ func (r *rig) connect(id uint64) *worker {
 	return w
 }
 
+// connectFrom connects a worker that follows advice to move.
+func (r *rig) connectFrom(machine string, id uint64) *worker {
+	w := &worker{rig: r}
+	w.client, _ = r.gateway.Connect(w, &wire.Hello{Version: wire.Version, Client: id, Machine: machine})
+	return w
+}
+
+// relocator returns a function that has a balancer ask so many of the clients to move. They must all be on one machine.
+func relocator(b *Balancer) func(clients int) {
+	var crowds []topology.Crowd
+	for crowds == nil {
+		b.Tick(func(census topology.Census) { crowds = append([]topology.Crowd{}, census.Crowds...) })
+	}
+	return func(clients int) {
+		b.Relocate([]topology.Relocation{{Crowd: topology.Crowd{Machine: crowds[0].Machine, Clients: clients}, To: "other:7400"}})
+	}
+}
+
+// loneGateway is for tests that only check requests.
+func loneGateway() *Whole { return New(lone{}, link.New(lone{}, loneRouter{}), nil, 0) }
+
+func preparerIn(view *topology.View) *preparer { return newPreparer(&loneGateway().wiring, view) }
+
 func (w *worker) Reply(_ *wire.Request, reply *wire.Reply) { w.replies = append(w.replies, *reply) }
 
 func (w *worker) send(request wire.Request) {
 	request.Space, request.Seq = 1, w.last.Seq+1
 	w.last = request
-	w.client.Handle(Prepare(&request, w.rig.view))
+	w.client.Handle(w.rig.gateway.Prepare(&request, w.rig.view))
 }
 
 // repeat sends the last request again, with a change.
 func (w *worker) repeat(change func(*wire.Request)) {
 	change(&w.last)
-	w.client.Handle(Prepare(new(w.last), w.rig.view))
+	w.client.Handle(w.rig.gateway.Prepare(new(w.last), w.rig.view))
 }
 
 func (w *worker) cancel() { w.repeat(func(r *wire.Request) { r.Cancel = true }) }
@@ -203,14 +226,6 @@ func (w *worker) expectNoReply() {
 	w.rig.t.Helper()
 	w.rig.endTurn()
 	require.Empty(w.rig.t, w.replies, "the reply came too early")
-}
-
-func encode(values ...any) []byte {
-	encoded, err := tuple.Append(nil, values...)
-	if err != nil {
-		panic(err)
-	}
-	return encoded
 }
 
 func status(s command.Status) command.Answer {
@@ -244,3 +259,10 @@ func (r *rig) keepCopy(pattern, match []byte) {
 		r.pass(steadyAfter)
 	}
 }
+
+func (r *rig) waitingMemory() account {
+	requests, _ := r.gateway.accounts()
+	return requests
+}
+
+var encode = encodeValues

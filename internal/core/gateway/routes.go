@@ -35,15 +35,20 @@ const keptPatternBytes = 256
 
 var keptRouteBytes = threshold.Of(1<<20, 4*entryBytes)
 
+type routeKey struct {
+	space   uint64
+	pattern string
+}
+
 // routes are those of recent patterns, since a campaign sends the same few with every job.
 // The table is emptied when it is full. Its zero value is ready for use.
 type routes struct {
-	byQuery map[queryKey]*route
+	byQuery map[routeKey]*route
 	bytes   int
 }
 
 func (rs *routes) routeOf(pattern []byte, placement *tuple.Placement) (*route, error) {
-	if known := rs.byQuery[queryKey{space: placement.Space, pattern: string(pattern)}]; known != nil {
+	if known := rs.byQuery[routeKey{space: placement.Space, pattern: string(pattern)}]; known != nil {
 		return known, nil
 	}
 	if len(pattern) > keptPatternBytes {
@@ -54,9 +59,9 @@ func (rs *routes) routeOf(pattern []byte, placement *tuple.Placement) (*route, e
 		return nil, err
 	}
 	if rs.byQuery == nil || rs.bytes > keptRouteBytes {
-		*rs = routes{byQuery: map[queryKey]*route{}}
+		*rs = routes{byQuery: map[routeKey]*route{}}
 	}
 	rs.bytes += entryBytes + 2*len(pattern) + 4*to.span.Len()
-	rs.byQuery[queryKey{space: placement.Space, pattern: to.text}] = to
+	rs.byQuery[routeKey{space: placement.Space, pattern: to.text}] = to
 	return to, nil
 }

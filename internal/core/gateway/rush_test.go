@@ -5,20 +5,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 func TestANodeWithFarTooManyClientsPassesNewOnesOnForAWhile(t *testing.T) {
 	r := newRig(t, wire.LatestVersion)
 	for i := range rushMoves {
-		r.connect(uint64(i + 1)).client.roamer = roamer{listens: true}
+		r.connectFrom("machine", uint64(i+1))
 	}
-	order := func(clients int) {
-		NewBalancer(r.gateway).Relocate([]topology.Relocation{{Crowd: topology.Crowd{Clients: clients}, To: "other:7400"}})
-	}
+	order := relocator(r.gateway.NewBalancer())
 	greet := func(hello wire.Hello) wire.Welcome {
-		hello.Version, hello.Client = wire.Version, uint64(r.gateway.clients.Len()+1)
+		hello.Version, hello.Client = wire.Version, uint64(r.gateway.Stats.Clients+1)
 		_, welcome := r.gateway.Connect(nil, &hello)
 		require.Empty(t, welcome.Code)
 		return welcome

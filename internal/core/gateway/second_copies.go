@@ -10,18 +10,12 @@ import (
 // attempt like any other, so the claim still takes at most once. If its client accepts at another gateway, which knows
 // nothing of the copy, that attempt is an ordinary take under the same number.
 
-func (g *Gateway) newScouts() *scout.Scouts {
-	return scout.New(scout.Gateway{Links: g.links, Now: g.env.Now, After: g.after, FindHosts: g.findHosts})
-}
-
-func (g *Gateway) findHosts(clients []uint64, done func(map[uint64]string)) {
-	g.survey(question{Clients: clients}, surveyTimeout, func(found *findings) {
-		hosts := map[uint64]string{}
-		for client, known := range found.Workers {
-			hosts[client] = known.Host
-		}
-		done(hosts)
-	})
+// hostFinder says where clients run.
+type hostFinder interface {
+	// hostOf is for a client that is connected here.
+	hostOf(client uint64) string
+	// findHosts calls done with the hosts of those clients that some node knows.
+	findHosts(clients []uint64, done func(map[uint64]string))
 }
 
 // copyTaker is an openTake as its scout sees it.
@@ -34,7 +28,7 @@ func (t *openTake) seekCopy() {
 		t.offeredCopy = nil
 	}
 	if t.Op == wire.OpClaim && t.Name == "" && t.lease().SecondCopies {
-		t.gateway.scouts.Join(&t.copySeat, t.Space, t.text, copyTaker{t})
+		t.room.scouts.Join(&t.copySeat, t.Space, t.text, copyTaker{t})
 	}
 }
 
@@ -48,7 +42,7 @@ func (t copyTaker) Shards() []uint32 { return t.knownSpan().Shards() }
 func (t copyTaker) IsIdle() bool { return t.isDry || t.pool != nil && t.pool.isDry() }
 
 func (t copyTaker) Worker() scout.Worker {
-	return scout.Worker{ID: t.client.id, Host: t.gateway.directory.workers[t.client.id].Host, HasFinished: t.client.hasFinished}
+	return scout.Worker{ID: t.client.id, Host: t.room.hosts.hostOf(t.client.id), HasFinished: t.client.HasFinished()}
 }
 
 func (t copyTaker) OfferCopy(o *scout.Offer) {

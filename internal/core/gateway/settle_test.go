@@ -95,7 +95,7 @@ func TestGroupsAreRefusedOneByOne(t *testing.T) {
 	require.Equal(t, []string{"invalid", "claim_lost", "invalid"}, codes)
 	require.Equal(t, []uint32{3}, reply.ParkedGroups)
 	for secret, held := range []bool{true, true, true, true, false, false} {
-		isHeld := w.client.mayHold(wire.ClaimID{Shard: shard, Secret: uint64(secret)})
+		isHeld := r.gateway.leases.mayHold(w.client.Holder(), wire.ClaimID{Shard: shard, Secret: uint64(secret)})
 		require.Equal(t, held, isHeld, "the hold of claim %d", secret)
 	}
 }

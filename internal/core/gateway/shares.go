@@ -31,6 +31,9 @@ var mostUnderWay = [costlyKinds]int{largePage: 6, search: 128, largeTop: 4, tall
 // slowRequest is the age at which a request gives up its place, since a search may take any time.
 const slowRequest = 250 * time.Millisecond
 
+// slowLargeTop is slowRequest for a large top.
+const slowLargeTop = 10 * time.Second
+
 // share is the requests of one kind.
 type share struct {
 	underWay []startedRequest
@@ -59,7 +62,7 @@ func (r *Request) inTurn(kind costlyKind, start func()) {
 
 // flushShares starts the requests that there is room for.
 func (g *Gateway) flushShares() {
-	g.mergeTops()
+
 	for kind := range costlyKinds {
 		s, slow := &g.shares[kind], slowRequest
 		if kind == largeTop {

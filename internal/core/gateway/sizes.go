@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// sizesTimeout is how long a list of spaces waits for a shard's sizes.
+	sizesTimeout = time.Second
 	// easingTimeout is how long the answer to a new share, or to a quota's end, waits for a shard to follow it.
 	easingTimeout = 3 * time.Second
 	// longestMeasureGap bounds the pause before a shard that is behind is asked again.
@@ -37,7 +39,7 @@ func (o *spaceList) start() {
 			o.reply(&wire.Reply{Body: body})
 			return
 		}
-		o.inTurn(listing, func() { o.measure(spaces, &command.Measure{}, inspectTimeout, func() { o.replyJSON(spaces) }) })
+		o.inTurn(listing, func() { o.measure(spaces, &command.Measure{}, sizesTimeout, func() { o.replyJSON(spaces) }) })
 	})
 }
 
@@ -50,6 +52,8 @@ func (o *spaceList) replyNamed(name string) {
 
 // spaceSet changes a space's quota or share, and answers once the shards' leaders go by that.
 type spaceSet struct{ catalogCommand }
+
+func (*spaceSet) isSetting() {}
 
 func (o *spaceSet) cancel() { o.stopAsking() }
 
@@ -70,8 +74,8 @@ func (o *spaceSet) start() {
 }
 
 // measure adds up the sizes of spaces, from the shards that answer in time. A timeout of 0 waits for all.
-func (r *Request) measure(spaces []admin.Space, measure *command.Measure, timeout time.Duration, done func()) {
-	byID, pending := map[uint64]*admin.Space{}, r.gateway.cluster.View().Shards
+func (o *catalogCommand) measure(spaces []admin.Space, measure *command.Measure, timeout time.Duration, done func()) {
+	byID, pending := map[uint64]*admin.Space{}, o.gateway.cluster.View().Shards
 	for i := range spaces {
 		byID[spaces[i].ID], spaces[i].Bytes = &spaces[i], new(int64)
 	}
@@ -83,10 +87,10 @@ func (r *Request) measure(spaces []admin.Space, measure *command.Measure, timeou
 	})
 	var ask func(shard uint32)
 	ask = func(shard uint32) {
-		r.call(shard, measure, func(a *command.Answer) {
+		o.call(shard, measure, func(a *command.Answer) {
 			var sizes command.Sizes
 			if _, err := sizes.UnmarshalMsg(a.Body); a.Outcome.Status != command.Done || err != nil {
-				r.after(min((r.gateway.env.Now()-r.began)/16, longestMeasureGap), func() { ask(shard) })
+				o.after(min((o.gateway.env.Now()-o.began)/16, longestMeasureGap), func() { ask(shard) })
 				return
 			}
 			for _, size := range sizes {
@@ -103,6 +107,6 @@ func (r *Request) measure(spaces []admin.Space, measure *command.Measure, timeou
 		ask(shard)
 	}
 	if timeout > 0 {
-		r.after(timeout, end)
+		o.after(timeout, end)
 	}
 }

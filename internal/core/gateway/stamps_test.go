@@ -44,7 +44,7 @@ func TestAFarStampRunsOnceALeadersClockExplainsIt(t *testing.T) {
 	r.expectNoCall()
 	call.answer(status(command.Done))
 	require.Empty(t, w.expectReply().Code)
-	require.Zero(t, r.gateway.requests.used)
+	require.Zero(t, r.waitingMemory().used)
 }
 
 func TestAWaitingOpenTakeKeepsARecordOfItsNextAttempt(t *testing.T) {

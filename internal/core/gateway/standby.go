@@ -52,8 +52,7 @@ func (r *Request) standBy(shard uint32, await *command.Standby) {
 		r.fail(errNoRoom)
 		return
 	}
-	r.end()
-	r.client.run(bind(&standby{shard: shard, await: await}, &wire.Request{Op: r.Op, Slot: r.Slot, Seq: r.Seq, Space: r.Space}))
+	r.handOver(bind(&standby{shard: shard, await: await}, &wire.Request{Op: r.Op, Slot: r.Slot, Seq: r.Seq, Space: r.Space}))
 }
 
 // start makes a call that is not the request's own, so its client is not sent from node to node with all
@@ -83,43 +82,4 @@ func (g *Gateway) moveAStandby() {
 		g.standbys = append(slices.Delete(g.standbys, i, i+1), o)
 		o.suggestMove(o.shard)
 	}
-}
-
-// standByIfNoRoom reports whether the settle's effects would have to wait, here, and cannot.
-func (o *settle) standByIfNoRoom() bool {
-	g := o.gateway
-	if len(o.Tuples)+len(o.Updates) == 0 || !g.stuckShareIsFull() {
-		return false
-	}
-	await := &command.Standby{Request: o.identity()}
-	for i := range o.groups {
-		await.Claims = append(await.Claims, o.groups[i].Claims...)
-		for _, effect := range o.groups[i].effects {
-			isStalled := g.links.IsStalled(link.Stall{From: o.shard, To: effect.Shard}) ||
-				len(effect.Updates) > 0 && g.links.IsStalled(link.Stall{From: o.shard, To: effect.Shard, Space: o.Space})
-			if isStalled && !slices.Contains(await.Shards, effect.Shard) {
-				await.Shards = append(await.Shards, effect.Shard)
-			}
-		}
-	}
-	if len(await.Shards) == 0 && !g.links.IsStuck(o.shard) {
-		return false
-	}
-	if o.client.isOlderLibrary() && !o.hasNoRoomFor(o.shard) {
-		if len(await.Shards) > 0 {
-			o.countAsBacklog()
-		}
-		return false
-	}
-	o.standBy(o.shard, await)
-	return true
-}
-
-func (o *settle) countAsBacklog() {
-	bytes := len(o.Tuples)
-	for i := range o.Updates {
-		bytes += len(o.Updates[i].Operand) + len(o.Updates[i].Initial)
-	}
-	o.gateway.links.AddBacklog(bytes - o.backlog)
-	o.backlog = bytes
 }

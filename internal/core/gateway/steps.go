@@ -43,11 +43,20 @@ func goesInSteps(r *wire.Request, view *topology.View) bool {
 	return view.ClusterVersion >= wire.Version6 && r.Attempt == nil
 }
 
-func newStepOperation(r *wire.Request) operation {
-	if len(r.Cursor) == 0 {
+// bulkOperationFor returns the operation of a move, cancel or requeue of many tuples, and nil for any other request.
+func bulkOperationFor(r *wire.Request, view *topology.View) operation {
+	switch inSteps := goesInSteps(r, view); {
+	case inSteps && recallsMove(r):
+		return nil
+	case inSteps && len(r.Cursor) == 0:
 		return new(scouting)
+	case inSteps:
+		return new(step)
+	case walksParked(r):
+		return new(requeueStep)
+	default:
+		return nil
 	}
-	return new(step)
 }
 
 // stepFrom returns the request's command for one shard.

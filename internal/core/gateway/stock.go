@@ -28,11 +28,33 @@ const (
 // plenty is the fewest matches for which a shard is tried without a reservation.
 var plenty = threshold.Of[uint64](32, 2)
 
+// stockRoom has the tables of one gateway.
+type stockRoom struct {
+	*Gateway
+	stockTables map[queryKey]*stockTable
+	// stocked is their memory.
+	stocked account
+	// watchingTables counts those that watch for urgent jobs.
+	watchingTables int
+}
+
+func newStockRoom(g *Gateway) *stockRoom {
+	room := &stockRoom{Gateway: g, stockTables: map[queryKey]*stockTable{}}
+	g.shareMemory(&room.stocked, 16)
+	return room
+}
+
+// hasWorkers reports whether workers claim by the table of a query.
+func (g *stockRoom) hasWorkers(key queryKey) bool {
+	s := g.stockTables[key]
+	return s != nil && s.isForWorkers
+}
+
 // stockTable is where the matches of an open pattern, or those in a wide bag, were lately plentiful.
 type stockTable struct {
-	gateway *Gateway
-	key     queryKey
-	span    *span.Follower
+	room *stockRoom
+	key  queryKey
+	span *span.Follower
 	// known has the same stocks as a list.
 	stocks map[uint32]*stock
 	known  []*stock
@@ -69,9 +91,12 @@ type stock struct {
 	isNear bool
 }
 
+// Shard is the one that the stock is on.
+func (k *stock) Shard() uint32 { return k.shard }
+
 // stockTableFor returns the table for a request that claims with its pattern. It is nil unless
 // that pattern is open or its bag is wide, the request has no name, and there is room for the table.
-func (g *Gateway) stockTableFor(r *Request) *stockTable {
+func (g *stockRoom) stockTableFor(r *Request) *stockTable {
 	if r.Name != "" {
 		return nil
 	}
@@ -83,14 +108,14 @@ func (g *Gateway) stockTableFor(r *Request) *stockTable {
 }
 
 // urgencyTableFor returns the table for any other take, which goes by it only to urgent tuples. Such tables leave half the room to workers.
-func (g *Gateway) urgencyTableFor(r *Request) *stockTable {
+func (g *stockRoom) urgencyTableFor(r *Request) *stockTable {
 	if r.Area != wire.Waiting || r.Op != wire.OpIn && r.Op != wire.OpInp && r.Op != wire.OpClaim {
 		return nil
 	}
 	return g.stockTableWithin(r, g.stocked.limit/2)
 }
 
-func (g *Gateway) stockTableWithin(r *Request, limit int) *stockTable {
+func (g *stockRoom) stockTableWithin(r *Request, limit int) *stockTable {
 	if r.route == nil || r.isNarrow() {
 		return nil
 	}
@@ -99,7 +124,7 @@ func (g *Gateway) stockTableWithin(r *Request, limit int) *stockTable {
 		if g.stocked.used >= limit {
 			return nil
 		}
-		s = &stockTable{gateway: g, key: r.queryKey(), stocks: map[uint32]*stock{}, seed: g.env.Random(), madeAt: g.env.Now()}
+		s = &stockTable{room: g, key: r.queryKey(), stocks: map[uint32]*stock{}, seed: g.env.Random(), madeAt: g.env.Now()}
 		s.span = g.spans.Follow(r.knownSpan(), s.spanChanged)
 		g.stocked.used += stockTableBytes(s.key, s.span.Len())
 		s.isWholeBag = r.signature != nil && !r.pattern.Selective()
@@ -119,7 +144,7 @@ func stockTableBytes(key queryKey, shards int) int {
 
 // spanChanged forgets the shards that have gone, and has those that are new watched.
 func (s *stockTable) spanChanged(before span.Span) {
-	s.gateway.stocked.used += stockTableBytes(s.key, s.span.Len()) - stockTableBytes(s.key, before.Len())
+	s.room.stocked.used += stockTableBytes(s.key, s.span.Len()) - stockTableBytes(s.key, before.Len())
 	for _, shard := range before.Without(s.span.Span) {
 		s.forget(shard)
 	}
@@ -133,13 +158,13 @@ func (s *stockTable) forget(shard uint32) {
 	if k := s.stocks[shard]; k != nil {
 		s.setJobs(k, 0)
 		if k.poked != nil {
-			s.gateway.links.Withdraw(k.poked, nil)
+			s.room.links.Withdraw(k.poked, nil)
 		}
 	}
 }
 
 func (s *stockTable) tick() {
-	g := s.gateway
+	g := s.room
 	if s.uses > 0 {
 		s.uses, s.usedAt = 0, g.env.Now()
 		s.startWatching()
@@ -181,7 +206,7 @@ func (s *stockTable) setJobs(k *stock, jobs uint64) {
 	if (jobs >= plenty) != (k.jobs >= plenty) || (jobs > 0) != (k.jobs > 0) {
 		s.plan.isCurrent = false
 	}
-	k.jobs, k.changedAt = jobs, s.gateway.env.Now()
+	k.jobs, k.changedAt = jobs, s.room.env.Now()
 }
 
 // spend sets jobs aside for a claim on a shard that has plenty, or urgent ones.
@@ -191,16 +216,16 @@ func (s *stockTable) spend(shard, jobs uint32) {
 	k.urgency.jobs -= min(k.urgency.jobs, uint64(max(jobs, 1)))
 }
 
-func (s *stockTable) isAnswering(k *stock) bool { return s.gateway.env.Now()-k.answeredAt < stockLife }
+func (s *stockTable) isAnswering(k *stock) bool { return s.room.env.Now()-k.answeredAt < stockLife }
 
 // hasJobs reports whether a shard probably has a free job, and is up.
 func (s *stockTable) hasJobs(k *stock) bool {
-	return k.jobs > 0 && (s.isAnswering(k) || k.isCounted && s.gateway.links.Silence(k.shard) < stockLife)
+	return k.jobs > 0 && (s.isAnswering(k) || k.isCounted && s.room.links.Silence(k.shard) < stockLife)
 }
 
 // poke asks a shard to show that it is answering.
 func (s *stockTable) poke(k *stock) {
 	if k.poked == nil || !k.poked.Waiting() {
-		k.poked = s.gateway.links.Call(k.shard, &command.CheckLeader{}, func(*command.Answer) { k.answeredAt = s.gateway.env.Now() })
+		k.poked = s.room.links.Call(k.shard, &command.CheckLeader{}, func(*command.Answer) { k.answeredAt = s.room.env.Now() })
 	}
 }

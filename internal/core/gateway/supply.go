@@ -56,7 +56,7 @@ type urgency struct {
 
 // startWatching starts the table's calls, if it has none and the gateway has room for them.
 func (s *stockTable) startWatching() {
-	g := s.gateway
+	g := s.room
 	if s.watching || g.watchingTables >= watchingTables || !s.isForWorkers && (!s.isReused || g.watchingTables >= watchingTables/2) {
 		return
 	}
@@ -69,7 +69,7 @@ func (s *stockTable) startWatching() {
 // tickSupply goes back to a shard's report where the gateway's own guess has gone unconfirmed.
 func (s *stockTable) tickSupply() {
 	for _, shard := range s.watched {
-		if k := s.stocks[shard]; k.isCounted && s.gateway.env.Now()-k.changedAt >= reportLife && command.IsFarFrom(k.jobs, k.counted) {
+		if k := s.stocks[shard]; k.isCounted && s.room.env.Now()-k.changedAt >= reportLife && command.IsFarFrom(k.jobs, k.counted) {
 			s.setJobs(k, k.counted)
 		}
 	}
@@ -81,7 +81,7 @@ func (s *stockTable) tickSupply() {
 // moveWatch has more shards watched. A waiting call must be pinged, so many gateways cannot all watch many shards. Each then
 // watches a window that moves round them, and keeps the shards that have urgent jobs, that its node leads or that it favours.
 func (s *stockTable) moveWatch() {
-	g := s.gateway
+	g := s.room
 	gateways := max(len(g.cluster.View().Gateways()), 1)
 	width, count := max(fanWidth, watchersPerShard*s.span.Len()/gateways), 1
 	keeps := g.links.Leads
@@ -114,7 +114,7 @@ func (s *stockTable) moveWatch() {
 }
 
 func (s *stockTable) askSupply(k *stock) {
-	g, u := s.gateway, &k.urgency
+	g, u := s.room, &k.urgency
 	asked := &command.Supply{Urgency: command.Urgency{Query: s.key.query(), Known: u.priority}, Jobs: k.counted}
 	k.isCounted = true
 	k.call = g.links.Call(k.shard, asked, func(a *command.Answer) {
@@ -132,7 +132,7 @@ func (s *stockTable) askSupply(k *stock) {
 
 // hearCount takes a report. The first says nothing of how long the jobs have been there.
 func (s *stockTable) hearCount(k *stock, jobs uint64) {
-	if now := s.gateway.env.Now(); k.counted == 0 && now-k.watchedAt >= reportLife {
+	if now := s.room.env.Now(); k.counted == 0 && now-k.watchedAt >= reportLife {
 		k.since, s.plan.isCurrent = now, false
 	}
 	k.counted = jobs
@@ -141,14 +141,14 @@ func (s *stockTable) hearCount(k *stock, jobs uint64) {
 
 func (s *stockTable) stopWatching() {
 	if s.watching {
-		s.gateway.watchingTables--
+		s.room.watchingTables--
 	}
 }
 
 func (s *stockTable) unwatch(shard uint32) {
 	if at := slices.Index(s.watched, shard); at >= 0 {
 		k := s.stocks[shard]
-		s.gateway.links.Withdraw(k.call, nil)
+		s.room.links.Withdraw(k.call, nil)
 		s.urgentShards[k.urgency.priority]--
 		s.urgentShards[0]++
 		k.report, s.watched = report{}, slices.Delete(s.watched, at, at+1)
@@ -158,11 +158,11 @@ func (s *stockTable) unwatch(shard uint32) {
 
 // isAwaited reports whether an unused table is still worth its calls, because a worker may come back from a long job.
 func (s *stockTable) isAwaited() bool {
-	unused := s.gateway.env.Now() - s.usedAt
+	unused := s.room.env.Now() - s.usedAt
 	if !s.isForWorkers { // Nothing tells whether a taker is still at work.
 		return s.isWholeBag && unused < takerLinger
 	}
-	return s.watching && unused < watchLinger && (s.anyAbove(0) || s.gateway.holdsClaims())
+	return s.watching && unused < watchLinger && (s.anyAbove(0) || s.room.leases.holdsClaims())
 }
 
 func (s *stockTable) anyAbove(priority uint8) bool {
@@ -176,7 +176,7 @@ func (s *stockTable) anyAbove(priority uint8) bool {
 
 // priority is the highest that a shard is known to have a job of. k may be nil.
 func (s *stockTable) priority(k *stock) uint8 {
-	if k == nil || k.urgency.jobs == 0 || s.gateway.env.Now()-k.urgency.heardAt >= reportLife {
+	if k == nil || k.urgency.jobs == 0 || s.room.env.Now()-k.urgency.heardAt >= reportLife {
 		return 0
 	}
 	return k.urgency.priority

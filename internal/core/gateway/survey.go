@@ -97,7 +97,7 @@ type survey struct {
 }
 
 // survey asks every gateway. It calls done once, when nothing more is to be learnt or after maxWait.
-func (g *Gateway) survey(q question, maxWait time.Duration, done func(*findings)) {
+func (g *inspectRoom) survey(q question, maxWait time.Duration, done func(*findings)) {
 	slices.Sort(q.Clients)
 	q.Clients = slices.Compact(q.Clients)
 	s := &survey{question: q, found: g.look(&q), done: done}
@@ -126,7 +126,7 @@ func (s *survey) isSettled() bool {
 	return len(s.Patterns) == 0 && !s.Fleets && !slices.ContainsFunc(s.Clients, func(id uint64) bool { return s.found.Workers[id].Connections == 0 })
 }
 
-func (g *Gateway) endSurvey(id uint64) {
+func (g *inspectRoom) endSurvey(id uint64) {
 	if s := g.surveys[id]; s != nil {
 		delete(g.surveys, id)
 		s.found.isWhole = s.found.isWhole && len(s.silent) == 0
@@ -135,7 +135,7 @@ func (g *Gateway) endSurvey(id uint64) {
 	}
 }
 
-func (g *Gateway) receiveMemo(from topology.NodeID, encoded []byte) {
+func (g *inspectRoom) receiveMemo(from topology.NodeID, encoded []byte) {
 	var memo surveyMemo
 	if json.Unmarshal(encoded, &memo) != nil {
 		return
@@ -162,7 +162,7 @@ func (g *Gateway) receiveMemo(from topology.NodeID, encoded []byte) {
 }
 
 // look answers a question for this gateway's own clients.
-func (g *Gateway) look(q *question) findings {
+func (g *inspectRoom) look(q *question) findings {
 	found := findings{Workers: map[uint64]knownClient{}}
 	if q.Fleets {
 		found.Fleets = g.Fleets()
@@ -173,9 +173,9 @@ func (g *Gateway) look(q *question) findings {
 		}
 	}
 	waiters := map[queryKey]uint64{}
-	for place := g.clients.Front(); place != nil && len(q.Patterns) > 0; place = place.Next() {
-		for _, r := range place.Value.(*Client).running {
-			if r != nil && r.route != nil && (r.Op == wire.OpRd || r.Op == wire.OpIn || r.Op == wire.OpClaim) {
+	if len(q.Patterns) > 0 {
+		for r := range g.running {
+			if r.route != nil && (r.Op == wire.OpRd || r.Op == wire.OpIn || r.Op == wire.OpClaim) {
 				waiters[r.queryKey()]++
 			}
 		}
@@ -192,3 +192,17 @@ func (f *findings) describe(claim wire.Holding, client uint64) wire.Holding {
 	claim.Host, claim.Process, claim.Gone = w.Host, w.Process, !claim.Detached && client != 0 && w.Connections == 0 && f.isWhole
 	return claim
 }
+
+// findHosts calls done with the hosts of those clients that some node knows.
+func (g *inspectRoom) findHosts(clients []uint64, done func(map[uint64]string)) {
+	g.survey(question{Clients: clients}, surveyTimeout, func(found *findings) {
+		hosts := map[uint64]string{}
+		for client, known := range found.Workers {
+			hosts[client] = known.Host
+		}
+		done(hosts)
+	})
+}
+
+// hostOf returns the host of a client that is connected here.
+func (g *inspectRoom) hostOf(client uint64) string { return g.directory.workers[client].Host }

@@ -8,7 +8,10 @@ import (
 )
 
 // blocking is a write that may wait for a match on its pattern's one shard.
-type blocking struct{ Request }
+type blocking struct {
+	Request
+	room *takeRoom
+}
 
 func (o *blocking) send(c command.Command) {
 	if o.Cancel {
@@ -71,38 +74,13 @@ func (o *directedTake) start() {
 }
 
 // runAsOpenTake is for a directed take whose bag is wide. It keeps what is left of its patience.
-func (r *Request) runAsOpenTake() {
-	if r.PatienceMillis > 0 {
-		r.PatienceMillis -= uint32(min((r.gateway.env.Now() - r.began).Milliseconds(), int64(r.PatienceMillis)-1))
+func (o *blocking) runAsOpenTake() {
+	if o.PatienceMillis > 0 {
+		o.PatienceMillis -= uint32(min((o.gateway.env.Now() - o.began).Milliseconds(), int64(o.PatienceMillis)-1))
 	}
-	r.runAs(&openTake{hasHeardWide: true})
+	o.runAs(&openTake{room: o.room, hasHeardWide: true})
 }
 
-func (r *Request) takeCommand() *command.Take {
-	take := &command.Take{Request: r.identity(), Area: r.takenArea(), Pattern: r.Pattern, Max: r.batch(r.Max), Move: r.move}
-	if r.Discard && r.Op == wire.OpInp && take.Area == wire.Waiting && r.gateway.clusterVersion() >= wire.Version6 {
-		take.Move = command.Discard()
-	}
-	if r.probes() {
-		take.IfNone = command.Probe
-	}
-	switch r.Op {
-	case wire.OpClaim:
-		take.Lease = new(r.lease())
-	case wire.OpRequeue:
-		take.Requeue, take.Afresh = true, r.Afresh
-	default:
-	}
-	return take
-}
+func (o *directedTake) isClosable() bool { return o.isRecorded || !o.passesOverHome() }
 
-// renew proves that a claim is in force, and starts its lease again.
-type renew struct{ Request }
-
-func (o *renew) check(*preparer) error { return o.checkClaim() }
-
-func (o *renew) start() {
-	o.call(o.Claim.Shard, &command.Renew{Request: o.identity(), Claim: o.Claim.Secret, Alone: o.Alone}, func(a *command.Answer) {
-		o.conclude(o.Claim.Shard, &a.Outcome)
-	})
-}
+func (o *directedTake) recordsAtHome() bool { return !o.isWide() }

@@ -14,6 +14,7 @@ import (
 // top asks every candidate shard for its best matches, and keeps the best of those.
 type top struct {
 	readOnly
+	room  *queryRoom
 	asked command.Top
 	// patterns has the request's own first, and bests has a place for each. The others differ from it in the fields of either.
 	patterns []*tuple.Pattern
@@ -100,7 +101,7 @@ func (o *top) ask(shard uint32, most int) {
 		case o.shards.isSingle() && o.pass == wholePass:
 			o.send(&a.Outcome)
 		case o.isLarge():
-			o.gateway.topMerges = append(o.gateway.topMerges, topMerge{o, a.Outcome.Tuples})
+			o.room.topMerges = append(o.room.topMerges, topMerge{o, a.Outcome.Tuples})
 		default:
 			offerInOrder(o.offer, a.Outcome.Tuples, new(math.MaxInt))
 			o.merged()

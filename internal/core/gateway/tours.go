@@ -40,7 +40,7 @@ func (s *stockTable) claimTours() bool {
 // startsTour counts a request, and reports whether its worker is the next to tour.
 func (s *stockTable) startsTour() bool {
 	s.sinceTour++
-	now := s.gateway.env.Now()
+	now := s.room.env.Now()
 	if s.sinceTour < tourEvery || now-s.touredAt < tourGap {
 		return false
 	}
@@ -63,9 +63,9 @@ func (s *stockTable) tourShard() (shard uint32, ok bool) {
 		if s.isWholeBag {
 			question = &command.Count{Query: s.key.query()}
 		}
-		t.asked = s.gateway.links.Call(t.shard, question, func(a *command.Answer) { t.hasAnswered = a.Claimed == 0 })
+		t.asked = s.room.links.Call(t.shard, question, func(a *command.Answer) { t.hasAnswered = a.Claimed == 0 })
 	}
-	return shard, ok && s.gateway.links.Silence(shard) < stockLife
+	return shard, ok && s.room.links.Silence(shard) < stockLife
 }
 
 func (s *stockTable) passEmptyShards() {
@@ -79,6 +79,6 @@ func (s *stockTable) passEmptyShards() {
 
 func (s *stockTable) endTour() {
 	if asked := s.asked; asked != nil {
-		s.gateway.links.Withdraw(asked, nil)
+		s.room.links.Withdraw(asked, nil)
 	}
 }

@@ -11,6 +11,7 @@ import (
 // undo has a shard store again what its slot's previous request took. See machine/undo.go.
 type undo struct {
 	Request
+	room    *takeRoom
 	decided bool
 }
 
@@ -60,7 +61,7 @@ type adoptedUndos map[command.Request]*link.Call
 
 // leave carries the undo on without its client, which may have exited during an outage.
 func (o *undo) leave() {
-	g, c := o.gateway, o.command(o.gateway, o.client.id)
+	g, c := o.room, o.command(o.gateway, o.client.id)
 	shard, ok := o.shard()
 	if !ok || o.decided || g.undos[c.Request] != nil || len(g.undos) >= mostAdoptedUndos {
 		return
@@ -108,6 +109,5 @@ func (o *recovery) start() {
 }
 
 func (o *recovery) runTake() {
-	o.end()
-	o.client.run(o.take)
+	o.handOver(o.take)
 }

@@ -16,6 +16,14 @@ type valueRequest struct {
 	command command.Command
 }
 
+// valueOperation returns the operation of a request on large values, or for a job's saved state.
+func valueOperation(op wire.Op) operation {
+	if op == wire.OpGetState {
+		return new(stateRead)
+	}
+	return new(valueRequest)
+}
+
 func (o *valueRequest) check(*preparer) error {
 	v := o.Value
 	if v == nil {

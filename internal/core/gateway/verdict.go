@@ -83,7 +83,7 @@ func (o *verdict) start() {
 
 func (o *verdict) awaitQuiet() {
 	o.hasNews, o.isLastLook = false, o.gateway.env.Now() >= o.patientUntil
-	o.gateway.probeFor(&o.seat, o.scope, probeWork, func(outcome *command.Outcome) {
+	o.room.prober.probeFor(&o.seat, o.scope, probeWork, func(outcome *command.Outcome) {
 		switch outcome.Status {
 		case command.None:
 			o.readMarks(o.examine)
@@ -98,8 +98,9 @@ func (o *verdict) awaitQuiet() {
 // noteWork takes the work that a probe has found as proof that its stage has begun. A stage that
 // is part of a bag gets a mark from that, since a wider pattern may take all its jobs.
 func (o *verdict) noteWork(next func()) {
-	s := o.stage(o.seat.found.pattern)
-	if s == nil || o.seat.found.area != wire.Waiting || s.past == wire.PastSome {
+	area, found := o.seat.foundIn()
+	s := o.stage(found)
+	if s == nil || area != wire.Waiting || s.past == wire.PastSome {
 		next()
 		return
 	}

@@ -21,11 +21,36 @@ const waitPollEvery, waitPollGap = 100 * time.Millisecond, 500 * time.Microsecon
 // as long as this node averages no more than one such early look in earlyPollGap.
 const firstWaitPause, earlyPollGap = 4 * time.Millisecond, 4 * time.Millisecond
 
+// waitRoom has the waits of one gateway.
+type waitRoom struct {
+	*Gateway
+	prober *prober
+	// lastWaitPoll is when the latest of the waits that are pausing will look again.
+	lastWaitPoll time.Duration
+	// earlyPollsUntil is how far ahead the allowance for the early looks of waits is spent.
+	earlyPollsUntil time.Duration
+}
+
+func newWaitRoom(g *Gateway, prober *prober) *waitRoom { return &waitRoom{Gateway: g, prober: prober} }
+
+// operationFor returns the operation of a wait, or of a request that links stages.
+func (g *waitRoom) operationFor(r *wire.Request) operation {
+	switch {
+	case r.Op == wire.OpLinkStage:
+		return &linkStage{wait{room: g}}
+	case r.Judging != nil:
+		return &verdict{wait: wait{room: g}}
+	default:
+		return &wait{room: g}
+	}
+}
+
 // wait ends when, at one instant, no stage has a match that is waiting or in progress, and no load
 // of a stage's tuples is unfinished. The stages are the request's
 // pattern and those of its After.
 type wait struct {
 	readOnly
+	room  *waitRoom
 	scope probeScope
 	seat  probeSeat
 	// pause is the last that it has asked for.
@@ -36,7 +61,7 @@ func (o *wait) check(p *preparer) error {
 	if len(o.After) > limits.Stages {
 		return errcode.New(errcode.TooLarge, "%d earlier stages are over the limit of %d", len(o.After), limits.Stages)
 	}
-	o.scope.key = queryKey{space: o.Space, area: o.Area}
+	o.scope = emptyScope(o.Space, o.Area)
 	o.awaitLoadsOf(admin.AnyName)
 	for _, pattern := range append(slices.Clip(o.After), o.Pattern) {
 		stage, err := p.routeOf(pattern, &o.placement)
@@ -71,7 +96,7 @@ func (o *wait) leave() { o.seat.leave() }
 func (o *wait) needs(shards func(uint32) bool) bool { return o.seat.needs(shards) }
 
 func (o *wait) start() {
-	o.gateway.probeFor(&o.seat, o.scope, probeWork, func(outcome *command.Outcome) {
+	o.room.prober.probeFor(&o.seat, o.scope, probeWork, func(outcome *command.Outcome) {
 		switch outcome.Status {
 		case command.None:
 			o.reply(&wire.Reply{Lacks: o.lack()})
@@ -92,7 +117,7 @@ func (o *wait) lack() wire.Lack {
 }
 
 func (o *wait) lookAgain(look func()) {
-	g, now := o.gateway, o.gateway.env.Now()
+	g, now := o.room, o.gateway.env.Now()
 	o.pause = min(max(2*o.pause, firstWaitPause), waitPollEvery)
 	if o.pause < waitPollEvery && g.earlyPollsUntil <= now+waitPollEvery {
 		g.earlyPollsUntil = max(g.earlyPollsUntil, now) + earlyPollGap

@@ -3,8 +3,10 @@ package gateway
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A scan, a requeue and a listing of claims walk from shard to shard: first the pattern's candidates, and then the parts
@@ -125,3 +127,23 @@ func (w *walk) confirm(last *command.Answer, next func()) {
 		next()
 	})
 }
+
+// A page of a scan or of claims asks one shard after another. It ends after longestPage, even if it is empty,
+// so that a caller whose time-out is shorter than the way through all the shards still gets on.
+const longestPage = 500 * time.Millisecond
+
+// checkCursor starts a walk whose shards' own cursors are those of a scan.
+func (r *Request) checkCursor(w *walk, area wire.Area) error {
+	cursor, ok := w.check(r)
+	if ok && len(cursor) > 0 {
+		at, isCursor := command.ReadCursor(cursor)
+		ok = isCursor && at.Area.Whole() == area && r.pattern.Admits(at.Signature)
+	}
+	if !ok {
+		return command.ErrCursor
+	}
+	return nil
+}
+
+// shardCursor is the part of the client's cursor that its shard has made.
+func (r *Request) shardCursor() []byte { return r.Cursor[min(len(r.Cursor), shardBytes):] }

@@ -17,10 +17,25 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
+// watchRoom has the watches of one gateway.
+type watchRoom struct {
+	*Gateway
+	pulls pulls
+}
+
+func newWatchRoom(g *Gateway) *watchRoom { return &watchRoom{Gateway: g} }
+
+// operationFor returns the operation of a watch.
+func (g *watchRoom) operationFor() operation { return &watch{room: g} }
+
+// Bytes is the memory of the watches' calls and answers.
+func (g *watchRoom) Bytes() int { return g.pulls.bytes }
+
 // watch waits for one page of the matches that its cursor has not seen. It has a pull on each shard of the pattern's
 // span, and on each other shard where the cursor has seen something, since the span may be stale. models/watch.pml checks this.
 type watch struct {
 	readOnly
+	room *watchRoom
 	// parts are in rising order of shard.
 	parts    []*watchPart
 	follower *span.Follower
@@ -76,7 +91,7 @@ func (o *watch) check(*preparer) error {
 }
 
 func (o *watch) start() {
-	g := o.gateway
+	g := o.room
 	o.reportAt = g.env.Now() + longestPage
 	o.follower = g.spans.Follow(o.watchedSpan(), func(span.Span) { o.markDue() })
 	o.markDue()
@@ -95,7 +110,7 @@ func (o *watch) watchedSpan() span.Span {
 
 func (o *watch) markDue() {
 	if !o.isDue {
-		o.isDue, o.gateway.pulls.due = true, append(o.gateway.pulls.due, o)
+		o.isDue, o.room.pulls.due = true, append(o.room.pulls.due, o)
 	}
 }
 
@@ -110,7 +125,7 @@ func (o *watch) leave() {
 
 func (o *watch) release(part *watchPart) {
 	if part.pull != nil {
-		o.gateway.leavePull(part.pull, part.place)
+		o.room.leavePull(part.pull, part.place)
 		part.pull = nil
 	}
 }
@@ -200,7 +215,7 @@ func (o *watch) collect(part *watchPart, page *watchPage) {
 			o.fail(command.ErrOtherHistory)
 			return
 		case isStale:
-			o.gateway.retirePull(p)
+			o.room.retirePull(p)
 		case hasAdded || !page.hasRoomFor(&p.outcome, o.most()):
 			return
 		default:
@@ -216,7 +231,7 @@ func (o *watch) collect(part *watchPart, page *watchPage) {
 func (o *watch) joins(part *watchPart) bool {
 	bytes := uint32(min(max(pulledBytes/len(o.parts), leastPulledBytes), limits.BatchBytes))
 	key := pullKey{space: o.Space, tenure: part.At.Tenure, shard: part.Shard, max: o.most(), bytes: bytes, pattern: o.text, position: string(part.Position), numbers: o.Numbers}
-	if part.pull, part.place, part.isOwn = o.gateway.joinPull(key, o); part.pull == nil {
+	if part.pull, part.place, part.isOwn = o.room.joinPull(key, o); part.pull == nil {
 		o.fail(errCrowded)
 	}
 	return part.pull != nil

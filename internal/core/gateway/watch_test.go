@@ -56,7 +56,7 @@ func TestReadersShareOneCallThatWaits(t *testing.T) {
 	}
 	r.pass(2 * pullLinger)
 	require.True(t, pull.withdrawn)
-	require.Zero(t, r.gateway.pulls.bytes)
+	require.Zero(t, r.gateway.wiring.watch.Bytes())
 }
 
 func TestANewWatchSharesNoEarlierAnswer(t *testing.T) {

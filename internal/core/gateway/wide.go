@@ -81,8 +81,7 @@ func (r *Request) runAs(o operation) {
 	next := bind(o, r.Request)
 	next.placement, next.route, next.move, next.askedArea = r.placement, r.route, r.move, r.askedArea
 	next.digest, next.otherDigests, next.isFirstCopy = r.digest, r.otherDigests, r.isFirstCopy && len(r.calls) == 0
-	r.end()
-	r.client.run(next)
+	r.handOver(next)
 }
 
 // tokenFor returns the token that a reply should bring, or 0 if the client has been told it.

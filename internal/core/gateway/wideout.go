@@ -162,7 +162,7 @@ func (o *out) sendAttempt(shard, number uint32, c command.Command, blamed uint32
 	})
 }
 
-func (o *out) stripe() *stripe { return o.gateway.stripes[stripeKey{o.Space, string(o.lone)}] }
+func (o *out) stripe() *stripe { return o.room.stripes[stripeKey{o.Space, string(o.lone)}] }
 
 // isFull reports whether an attempt on this shard would lack room. A group's home posts the members to that of their bag.
 func (o *out) isFull(shard uint32) bool {
@@ -217,7 +217,7 @@ func (o *out) hint() *wire.Attempt {
 // nextShard chooses where an out of this size should go. The open shards take turns, but for those that do not answer.
 // While the home is full, a miss ends in a refusal, so full shards are left out too.
 func (o *out) nextShard() (shard uint32, isWide bool) {
-	g := o.gateway
+	g := o.room
 	if !g.cluster.View().IsListed(o.Space, o.lone) {
 		return o.home(), false
 	}

@@ -57,7 +57,7 @@ func Open(e env.Env, config Config) (*Node, error) {
 	own := frontEnv{e, rand.NewChaCha8([32]byte(seed)).Uint64}
 	f.cluster, f.links = b.Cluster, link.NewForGateway(own, f)
 	f.gateway = gateway.New(own, f.links, f, config.MemoryBytes)
-	f.balancer = gateway.NewBalancer(f.gateway)
+	f.balancer = f.gateway.NewBalancer()
 	f.self.Store(uint64(b.Self()))
 	return n, nil
 }
@@ -116,7 +116,7 @@ func (n *Node) Close() error { return n.back.Close() }
 func (n *Node) Cluster() *cluster.Cluster { return n.back.Cluster }
 
 // Gateway is where clients connect.
-func (n *Node) Gateway() *gateway.Gateway { return n.front.gateway }
+func (n *Node) Gateway() *gateway.Whole { return n.front.gateway }
 
 // WatchEntries sets leader.Host.OnApplied.
 func (n *Node) WatchEntries(watch func(shard uint32, index uint64, m *machine.Machine)) {

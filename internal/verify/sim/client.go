@@ -395,7 +395,7 @@ func (conn *connection) write(request *wire.Request) {
 	conn.toServer(func() {
 		request := new(wire.Request)
 		conn.decode(frame, request)
-		conn.gateway.Handle(gateway.Prepare(request, conn.server.node.Cluster().View()))
+		conn.gateway.Handle(conn.server.node.Gateway().Prepare(request, conn.server.node.Cluster().View()))
 	})
 }
 

@@ -24,7 +24,7 @@ func (s *simulation) startOn(v *server, conn gateway.Conn, pattern []byte) {
 	id := s.Rand.Uint64() | 1
 	v.Life().Post(func() {
 		c, _ := v.node.Gateway().Connect(conn, &wire.Hello{Version: wire.Version, Client: id})
-		c.Handle(gateway.Prepare(&wire.Request{Op: wire.OpIn, Space: s.space, Seq: 1, Pattern: pattern}, v.node.Cluster().View()))
+		c.Handle(v.node.Gateway().Prepare(&wire.Request{Op: wire.OpIn, Space: s.space, Seq: 1, Pattern: pattern}, v.node.Cluster().View()))
 	})
 }
 

@@ -56,8 +56,8 @@ var gatewayBugs = []Bug{
 		Name: "gateway-remembers-the-best",
 		edits: []edit{
 			{"internal/core/gateway/copies.go", "type lookup struct {", "type lookup struct {\nremembered *readOutcome"},
-			{"internal/core/gateway/precheck.go", "rs.start(r)", "if r.lookup.remembered == nil {\nrs.start(r)\n} else {\ndefer r.end(r.lookup.remembered)\n}"},
-			{"internal/core/gateway/precheck.go", "heard(*read) {", "heard(r *read) {\nif len(r.match()) > 0 {\nr.lookup.remembered = r.outcome\n}"},
+			{"internal/core/gateway/reads.go", "true}\n\t\trs.start(r)", "true}\nif r.lookup.remembered == nil {\nrs.start(r)\n} else {\ndefer r.end(r.lookup.remembered)\n}"},
+			{"internal/core/gateway/reads.go", "r.reader.heard(r)", "if _, isClaims := r.reader.(*claimReads); r.optional && !isClaims && len(r.match()) > 0 {\nr.lookup.remembered = r.outcome\n}\nr.reader.heard(r)"},
 		},
 		faults: "", flags: []string{"--workloads=contests"}, breaks: falseNone,
 	},
@@ -65,7 +65,8 @@ var gatewayBugs = []Bug{
 		Name: "finish-joins-an-earlier-read",
 		edits: []edit{
 			{"internal/core/gateway/copies.go", "type lookup struct {", "type lookup struct {\nlast *sharedCall"},
-			{"internal/core/gateway/precheck.go", "rs.start(r)", `if last := r.lookup.last; last != nil && last.waiting > 0 {
+			{"internal/core/gateway/reads.go", "true}\n\t\trs.start(r)", `true}
+			if last := r.lookup.last; last != nil && last.waiting > 0 {
 				r.copy = r.lookup.copy
 				rs.join(last, r)
 			} else {
@@ -87,7 +88,7 @@ var gatewayBugs = []Bug{
 	},
 	{
 		Name:   "cached-space-id-believed",
-		edits:  []edit{{"internal/core/gateway/spaces.go", "	probe := &command", "	o.reply(&wire.Reply{Space: space.ID})\n	probe := &command"}},
+		edits:  []edit{{"internal/core/gateway/space_lookup.go", "	probe := &command", "	o.reply(&wire.Reply{Space: space.ID})\n	probe := &command"}},
 		faults: "isolate", flags: []string{"--workloads=drops"}, breaks: []verdict.Promise{verdict.Linearizable},
 	},
 	{

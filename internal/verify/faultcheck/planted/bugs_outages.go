@@ -9,7 +9,7 @@ var (
 	blindTours = []edit{
 		{gatewayDir + "tours.go", "t.turn++\n", "t.turn++\nt.hasAnswered = true\n"},
 		{gatewayDir + "tours.go", "s.passEmptyShards()\n", ""},
-		{gatewayDir + "tours.go", "ok && s.gateway.links.Silence(shard) < stockLife", "ok"},
+		{gatewayDir + "tours.go", "ok && s.room.links.Silence(shard) < stockLife", "ok"},
 	}
 	untoldStalls = []edit{{"internal/core/shard/leader/stalls.go", "case lasted >= longStall:", "case true:\ncase lasted >= longStall:"}}
 )

@@ -26,7 +26,7 @@ var readBugs = []Bug{
 	},
 	{
 		Name:  "former-notice-believed",
-		edits: []edit{{gatewayDir + "merge.go", "!a.Noticed || ", ""}},
+		edits: []edit{{gatewayDir + "notice.go", "!a.Noticed || ", ""}},
 		test:  goTest{gatewayPackage, "TestAnEarlyCheckDoesNotServeAReadThatItMayPrecede", "the reply came too early"},
 	},
 	{

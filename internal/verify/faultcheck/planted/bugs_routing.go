@@ -44,7 +44,7 @@ var routingBugs = []Bug{
 	},
 	{
 		Name:  "arrivals-from-the-cached-span",
-		edits: []edit{{gatewayDir + "move_ends.go", "r.confirmSpan(0, nil, func() { r.askAboutArrivals(r.knownSpan()) })", "r.askAboutArrivals(r.knownSpan())"}},
+		edits: []edit{{gatewayDir + "move_ends.go", "t.confirmSpan(0, nil, func() { t.askAboutArrivals(t.knownSpan()) })", "t.askAboutArrivals(t.knownSpan())"}},
 		test:  goTest{gatewayPackage, "TestAMoveAwaitsArrivalsFromTheWholeSpan", "elements differ"},
 	},
 }

@@ -28,7 +28,7 @@ var siteBugs = []Bug{
 	},
 	{
 		Name:  "one-dry-shard-ends-the-sparing",
-		edits: []edit{{gatewayDir + "starved.go", "return (s == nil || s.parked == 0) &&", "return s == nil &&"}},
+		edits: []edit{{gatewayDir + "pool.go", "return (s == nil || s.parked == 0) &&", "return s == nil &&"}},
 		test:  goTest{"./internal/verify/sim", "TestASpreadBagSparesASilentWorkersJobUntilAllItsShardsAreEmpty", "came back while others waited"},
 	},
 	{

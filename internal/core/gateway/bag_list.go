@@ -1,0 +1,147 @@
+package gateway
+
+import (
+	"cmp"
+	"encoding/json"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/admin"
+)
+
+// inspectTimeout is how long a list of bags waits for a shard.
+const inspectTimeout = time.Second
+
+// bagList adds up what the shards report of their bags.
+type bagList struct {
+	Request
+	room *inspectRoom
+}
+
+func (o *bagList) start() { o.inTurn(listing, o.askShards) }
+
+func (o *bagList) askShards() {
+	shards := o.gateway.cluster.View().Shards
+	reports, work := map[uint32]*admin.Bags{}, activities{}
+	answer := sync.OnceFunc(func() {
+		o.withdrawCalls()
+		total := sumBags(reports, shards)
+		var asked admin.BagsQuery
+		_ = json.Unmarshal(o.Body, &asked) // It is optional.
+		o.room.completeBags(&total, work, asked, func() { o.replyJSON(total) })
+	})
+	inspect := &command.Inspect{}
+	for shard := range shards {
+		o.call(shard, inspect, func(a *command.Answer) {
+			if report := new(admin.Bags); json.Unmarshal(a.Body, report) == nil {
+				reports[shard] = report
+				work.add(a.Shown)
+			}
+			if len(reports) == int(shards) {
+				answer()
+			}
+		})
+	}
+	o.after(inspectTimeout, answer)
+}
+
+// ListLedBags adds up the bags of the shards that this node leads, which takes no message to another. It calls done once.
+func (g *inspectRoom) ListLedBags(done func(admin.Bags)) {
+	shards, reports := g.cluster.View().Shards, map[uint32]*admin.Bags{}
+	var calls []*link.Call
+	work := activities{}
+	answer := sync.OnceFunc(func() {
+		for _, call := range calls {
+			g.links.Withdraw(call, nil)
+		}
+		total := sumBags(reports, shards)
+		for i := range total.Bags {
+			work.summarize(&total.Bags[i])
+		}
+		done(total)
+	})
+	for shard := range shards {
+		if !g.links.Leads(shard) {
+			continue
+		}
+		calls = append(calls, g.call(shard, &command.Inspect{}, func(a *command.Answer) {
+			if report := new(admin.Bags); json.Unmarshal(a.Body, report) == nil {
+				reports[shard] = report
+				work.add(a.Shown)
+			}
+			if len(reports) == len(calls) {
+				g.after(0, answer)
+			}
+		}))
+	}
+	if len(calls) == 0 {
+		answer()
+	}
+	g.after(inspectTimeout, answer)
+}
+
+func sumBags(reports map[uint32]*admin.Bags, shards uint32) admin.Bags {
+	total := admin.Bags{Bags: []admin.Bag{}, Blocked: []admin.Blocked{}}
+	bags, blocked, loads := map[queryKey]admin.Bag{}, map[queryKey]admin.Blocked{}, map[admin.Load]bool{}
+	for shard := range shards {
+		report := reports[shard]
+		if report == nil {
+			total.Missing = append(total.Missing, shard)
+			continue
+		}
+		total.Reservations, total.Outbox = total.Reservations+report.Reservations, total.Outbox+report.Outbox
+		total.Cut = total.Cut || report.Cut
+		total.Inserts, total.WakeUps = total.Inserts+report.Inserts, total.WakeUps+report.WakeUps
+		for _, bag := range report.Bags {
+			key := queryKey{space: bag.Space, pattern: string(bag.Pattern)}
+			sum := bags[key]
+			bag.Delayed, bag.Moved = bag.Delayed+sum.Delayed, bag.Moved+sum.Moved
+			bag.Waiting, bag.Claimed, bag.Done = bag.Waiting+sum.Waiting, bag.Claimed+sum.Claimed, bag.Done+sum.Done
+			bag.Parked, bag.Written = bag.Parked+sum.Parked, bag.Written+sum.Written
+			bag.Removed, bag.Dropped = bag.Removed+sum.Removed, bag.Dropped+sum.Dropped
+			bag.Discarded += sum.Discarded
+			bag.Failed, bag.Error = bag.Failed+sum.Failed, cmp.Or(sum.Error, bag.Error)
+			bag.Urgent, bag.Retries = addCounts(bag.Urgent, sum.Urgent), bag.Retries || sum.Retries
+			bag.Paused, bag.OverQuota = bag.Paused || sum.Paused, bag.OverQuota || sum.OverQuota
+			bags[key] = bag
+		}
+		for _, load := range report.Loads { // one load may have several markers
+			if !loads[load] {
+				loads[load], total.Loads = true, append(total.Loads, load)
+			}
+		}
+		// An open pattern waits on many shards at once, so the counts are not added.
+		for _, row := range report.Blocked {
+			key := queryKey{space: row.Space, pattern: string(row.Pattern)}
+			if other, spread := blocked[key]; spread {
+				row.Waiters, row.AtLeast, row.OnlyReads = max(row.Waiters, other.Waiters), true, row.OnlyReads && other.OnlyReads
+			}
+			blocked[key] = row
+		}
+	}
+	total.Bags, total.Blocked = appendSorted(total.Bags, bags), appendSorted(total.Blocked, blocked)
+	return total
+}
+
+func addCounts(sum, more map[uint8]uint64) map[uint8]uint64 {
+	if sum == nil {
+		return more
+	}
+	for key, count := range more {
+		sum[key] += count
+	}
+	return sum
+}
+
+func appendSorted[Row any](dst []Row, rows map[queryKey]Row) []Row {
+	for _, key := range slices.SortedFunc(maps.Keys(rows), func(a, b queryKey) int {
+		return cmp.Or(cmp.Compare(a.space, b.space), cmp.Compare(a.pattern, b.pattern))
+	}) {
+		dst = append(dst, rows[key])
+	}
+	return dst
+}

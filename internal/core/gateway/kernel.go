@@ -1,0 +1,140 @@
+package gateway
+
+import (
+	"container/list"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/gateway/span"
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Conn is a client's connection.
+type Conn interface {
+	// Reply is called on the loop. It never blocks, and may keep the reply's slices, which never change.
+	Reply(to *wire.Request, reply *wire.Reply)
+}
+
+// Cluster is what a gateway needs of the cluster. *cluster.Cluster is one.
+type Cluster interface {
+	Self() topology.NodeID
+	View() *topology.View
+	Unheard() map[topology.NodeID]string
+	Sync(done func(error))
+	Admin(command string, body []byte, done func(reply []byte, err error))
+}
+
+// Gateway is the clients of one node, and what their requests share. Its methods are called on the loop.
+type Gateway struct {
+	// New sets these, and they never change. memory is the core's, in bytes.
+	env     env.Env
+	links   *link.Links
+	cluster Cluster
+	spans   *span.Cache
+	leases  *leaseKeeper
+	memory  int
+	// places is the memory of reservation pools and probes.
+	places places
+	// Stats counts what the gateway has done.
+	Stats Stats
+
+	rooms   rooms
+	clients list.List
+	// requests is the memory of reads and takes (account.go), and fanned that of the calls of costly requests (shares.go).
+	requests account
+	fanned   fanned
+	// roomAccounts are the shares of memory that rooms have asked for.
+	roomAccounts []roomAccount
+	// maxStuckBytes bounds the tuples that are held for shards that do not answer.
+	maxStuckBytes int
+	backlogLimit  int
+	// heavyClients counts those that may be refused when waiting requests fill their memory.
+	heavyClients int
+	shares       [costlyKinds]share
+	starved      map[queryKey]bool
+	rush         rush
+	cutOff       cutOffWatch
+	// standbys are in the order in which their clients are sent elsewhere, as one was at standbyMovedAt.
+	standbys       []*standby
+	standbyMovedAt time.Duration
+	// timers maps a count of ticks to what is due then.
+	timers map[uint64][]func()
+	ticks  uint64
+	// members is the size of the cluster at the last tick.
+	members int
+	// heardAt is when another node was last heard from.
+	heardAt atomic.Int64
+	movedAt time.Duration
+	reply   wire.Reply
+}
+
+// Stats are counters since the node started, except for Clients.
+type Stats struct {
+	Clients int
+	// Requests is indexed by wire.Op.
+	Requests [wire.LastOp + 1]uint64
+	Errors   uint64
+}
+
+// newKernel returns a gateway with no clients, whose core has memoryBytes. It does not call the rooms, so those may be made afterwards.
+func newKernel(e env.Env, links *link.Links, c Cluster, memoryBytes int, rooms rooms) *Gateway {
+	g := &Gateway{
+		env: e, links: links, cluster: c, spans: span.NewCache(links), leases: newLeaseKeeper(e, links, c), memory: memoryBytes,
+		rooms: rooms, starved: map[queryKey]bool{}, timers: map[uint64][]func(){},
+	}
+	g.NoteFreeMemory(memoryBytes)
+	g.places.limitQueue(memoryBytes / 4)
+	return g
+}
+
+// call makes a call for the gateway itself, not for one request.
+func (g *Gateway) call(shard uint32, c command.Command, handler link.Handler) *link.Call {
+	return g.links.Call(shard, c, handler)
+}
+
+func (g *Gateway) clusterVersion() uint32 { return g.cluster.View().ClusterVersion }
+
+// Sync calls done once the view is as new as the catalog was at this call.
+func (g *Gateway) Sync(done func(error)) { g.cluster.Sync(done) }
+
+// HeardFromPeer notes that this node is not cut off from all others. It is safe from
+// any goroutine.
+func (g *Gateway) HeardFromPeer() { g.heardAt.Store(int64(g.env.Now())) }
+
+// startTick runs the timers that are due, and brings the accounts of memory up to date.
+func (g *Gateway) startTick() {
+	g.ticks++
+	g.members = g.cluster.View().MemberCount()
+	due := g.timers[g.ticks]
+	delete(g.timers, g.ticks)
+	for _, run := range due {
+		run()
+	}
+	g.spans.Tick()
+	g.places.tick(g.env.Now())
+	g.reweighFanned()
+}
+
+// Ticks counts the ticks so far.
+func (g *Gateway) Ticks() uint64 { return g.ticks }
+
+// running yields the requests of all clients.
+func (g *Gateway) running(yield func(*Request) bool) {
+	for place := g.clients.Front(); place != nil; place = place.Next() {
+		for _, r := range place.Value.(*Client).running {
+			if r != nil && !yield(r) {
+				return
+			}
+		}
+	}
+}
+
+// after runs f once about d has passed, and no sooner than the next tick.
+func (g *Gateway) after(d time.Duration, f func()) {
+	due := g.ticks + uint64(max(1, d/env.TickInterval))
+	g.timers[due] = append(g.timers[due], f)
+}
