@@ -71,6 +71,34 @@ linters:
             - github.com/shardline/shardline/internal/sys
           deny:
             - {pkg: github.com/shardline/shardline, desc: it is not part of a client}
+        # The gateway's rooms import its kernel and the shared rooms, and never each other.
+        gateway-rooms:
+          files: ["**/core/gateway/*/*.go", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/shardline/shardline/internal/core/gateway/memory
+            - github.com/shardline/shardline/internal/core/gateway/routing
+            - github.com/shardline/shardline/internal/core/gateway/leases
+            - github.com/shardline/shardline/internal/core/gateway/span
+            - github.com/shardline/shardline/internal/core/gateway/kernel
+            - github.com/shardline/shardline/internal/core/gateway/probes
+            - github.com/shardline/shardline/internal/core/gateway/stock
+            - github.com/shardline/shardline/internal/core/gateway/reads
+            - github.com/shardline/shardline/internal/core/gateway/watchcursor
+            - github.com/shardline/shardline/internal/core/gateway/outlook
+            - github.com/shardline/shardline/internal/core/gateway/scout
+          deny:
+            - {pkg: github.com/shardline/shardline/internal/core/gateway, desc: only package gateway wires features together}
+        gateway-kernel:
+          files: ["**/core/gateway/kernel/*.go", "**/core/gateway/memory/*.go", "**/core/gateway/routing/*.go", "**/core/gateway/leases/*.go", "**/core/gateway/span/*.go", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/shardline/shardline/internal/core/gateway/memory
+            - github.com/shardline/shardline/internal/core/gateway/routing
+            - github.com/shardline/shardline/internal/core/gateway/leases
+            - github.com/shardline/shardline/internal/core/gateway/span
+          deny:
+            - {pkg: github.com/shardline/shardline/internal/core/gateway, desc: the kernel knows rooms only through interfaces}
         request-path:
           files: ["**/core/gateway/**", "**/core/link/**", "**/core/shard/**", "!$test"]
           list-mode: lax

@@ -1,4 +1,4 @@
-/* Giving up a take without the log (gateway/firstcopy.go).
+/* Giving up a take without the log (gateway/kernel/firstcopy.go).
  *
  * A client makes NR takes in one slot, one after another. At any time it may cancel the present one, or leave its
  * connection and send that take again on the next, of which it has NC. A connection that it has left goes on

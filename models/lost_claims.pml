@@ -1,4 +1,4 @@
-/* Telling a worker that it has lost a claim (internal/core/gateway/losses.go).
+/* Telling a worker that it has lost a claim (internal/core/gateway/leases/losses.go).
  *
  * A claim may end at any time. Its gateway reports it to each leader, which says in the answer, or in that to a later
  * heartbeat, that it has ended. The gateway tells the worker once and forgets the claim. Leaders change, and the worker

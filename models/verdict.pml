@@ -1,4 +1,4 @@
-/* The verdict on a campaign's end (gateway/verdict.go, shard/stages).
+/* The verdict on a campaign's end (gateway/campaign/verdict.go, shard/stages).
  *
  * Jobs go through three stages, each on its own shard. They are written in one step, at any time. The second stage's
  * worker names the first before it claims. The judge names only the last two. It reads their marks and links one shard

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
+	"github.com/shardline/shardline/internal/core/gateway/memory"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -90,21 +92,21 @@ func TestPatternsTakeTurnsWithinTheirShareAndAllFindTheirMatches(t *testing.T) {
 		const patterns = 400
 		w := d.connect(1)
 		w.sendMany(0, patterns, func(i int) wire.Request { return wire.Request{Op: op, Pattern: encode(tuple.String, i)} })
-		require.LessOrEqual(t, d.run(2*time.Second)*shardBytesHeld, d.gateway.places.limit)
+		require.LessOrEqual(t, d.run(2*time.Second)*memory.ShardBytesHeld, d.gateway.Places.Limit)
 		require.Empty(t, w.replies)
 		for i := range patterns {
 			d.stocked[string(encode(tuple.String, i))] = true
 		}
 		for range 5 {
-			require.LessOrEqual(t, d.run(time.Second)*shardBytesHeld, d.gateway.places.limit)
+			require.LessOrEqual(t, d.run(time.Second)*memory.ShardBytesHeld, d.gateway.Places.Limit)
 		}
 		require.Greater(t, len(w.replies), patterns/2)
 		require.Zero(t, w.refusals())
 		w.client.Close()
 		d.run(5 * time.Second)
 		require.Empty(t, d.parked)
-		require.Zero(t, d.gateway.places.used+d.waitingMemory().used)
-		require.False(t, d.gateway.places.hasQueue())
+		require.Zero(t, d.gateway.Places.Used+d.waitingMemory().Used)
+		require.False(t, d.gateway.Places.HasQueue())
 	}
 }
 
@@ -123,7 +125,7 @@ func TestAFloodOfPatternsIsRefusedAndSparesWorkersAndSharedPatterns(t *testing.T
 	for range 50 {
 		d.run(env.TickInterval)
 		for _, pattern := range [][]byte{job, result} {
-			require.True(t, d.gateway.wiring.take.hasPlacedPool(queryKey{space: 1, pattern: string(pattern)}))
+			require.True(t, d.gateway.wiring.take.HasPlacedPool(kernel.QueryKey{Space: 1, Pattern: string(pattern)}))
 		}
 	}
 }
@@ -133,7 +135,7 @@ func TestLargeWaitersAreRefusedPastTheirShareAndAWonTakeIsStillDelivered(t *test
 	w, long := r.connect(1), strings.Repeat("x", 100_000)
 	w.sendMany(0, 100, func(i int) wire.Request { return wire.Request{Op: wire.OpRd, Pattern: encode("param", i, long)} })
 	r.endTurn()
-	require.LessOrEqual(t, (len(r.calls)-1)*patternCopies*len(long), r.waitingMemory().limit)
+	require.LessOrEqual(t, (len(r.calls)-1)*kernel.PatternCopies*len(long), r.waitingMemory().Limit)
 	require.Equal(t, 100-len(r.calls), w.refusals())
 
 	won := encode("param", 0, long)
@@ -163,8 +165,8 @@ func TestSlowCountsAndListingsKeepWithinTheirShare(t *testing.T) {
 		r.connect(1).sendMany(0, 2000, func(int) wire.Request { return request })
 		r.endTurn()
 		require.NotEmpty(t, r.calls)
-		_, fanned := r.gateway.accounts()
-		require.LessOrEqual(t, (len(r.calls)-int(r.placement.Shards))*shardBytesHeld, fanned.limit)
+		_, fanned := r.gateway.Accounts()
+		require.LessOrEqual(t, (len(r.calls)-int(r.placement.Shards))*memory.ShardBytesHeld, fanned.Limit)
 	}
 }
 
@@ -172,8 +174,8 @@ func TestADefaultNodeHasPlacesForFiveThousandPatterns(t *testing.T) {
 	r := newRig(t, wire.LatestVersion)
 	const patterns = 5000
 	for i := range patterns {
-		p := r.gateway.places.newPlace(nil, fannedBytes(int(r.placement.Shards), len(encode(tuple.String, i, tuple.String))))
-		require.True(t, r.gateway.places.enter(&p, 0), "pattern %d has to take turns", i)
+		p := r.gateway.Places.NewPlace(nil, memory.FannedBytes(int(r.placement.Shards), len(encode(tuple.String, i, tuple.String))))
+		require.True(t, r.gateway.Places.Enter(&p, 0), "pattern %d has to take turns", i)
 	}
 }
 
@@ -184,7 +186,7 @@ func TestASmallNodeAcceptsTheLargestOpenPattern(t *testing.T) {
 	r.endTurn()
 	w.expectNoReply()
 	require.NotEmpty(t, r.calls)
-	require.LessOrEqual(t, len(r.calls)*limits.TupleBytes, fannedPatternBytes)
+	require.LessOrEqual(t, len(r.calls)*limits.TupleBytes, kernel.FannedPatternBytes)
 }
 
 func TestASmallNodeLetsAClientBlockInAllItsSlots(t *testing.T) {
@@ -210,10 +212,10 @@ func TestSharesGrowOnlyIntoTheNodesFreeMemory(t *testing.T) {
 }
 
 func TestAPatternThatWasSizedForALargerShareStillGetsItsTurn(t *testing.T) {
-	ps := places{account: account{limit: 100}}
-	large := ps.newPlace(nil, 50)
-	ps.limit = 10
-	require.True(t, ps.enter(&large, 0))
+	ps := memory.Places{Account: memory.Account{Limit: 100}}
+	large := ps.NewPlace(nil, 50)
+	ps.Limit = 10
+	require.True(t, ps.Enter(&large, 0))
 }
 
 func TestIdleClientsDoNotShrinkThePartOfOneBesideAFlood(t *testing.T) {

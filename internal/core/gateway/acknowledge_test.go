@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -39,7 +40,7 @@ func TestANamedInCanBeAcknowledgedToo(t *testing.T) {
 
 func TestAReceiptFreesTheRecordOfALargeTake(t *testing.T) {
 	r := newRig(t, wire.LatestVersion)
-	w, large := r.connect(1), found(encode("job", make([]byte, largeHaulBytes)), 0)
+	w, large := r.connect(1), found(encode("job", make([]byte, kernel.LargeHaulBytes)), 0)
 	var last *command.Take
 	for range 2 { // the second replaces the first
 		w.send(wire.Request{Op: wire.OpInp, Pattern: encode("job", tuple.Bytes)})
@@ -56,7 +57,7 @@ func TestAReceiptFreesTheRecordOfALargeTake(t *testing.T) {
 
 func TestAReceiptFreesTheRecordOfALargeUpdate(t *testing.T) {
 	r := newRig(t, wire.LatestVersion)
-	w, state := r.connect(1), encode("state", make([]byte, largeHaulBytes))
+	w, state := r.connect(1), encode("state", make([]byte, kernel.LargeHaulBytes))
 	var last *command.Update
 	for range 2 { // the second replaces the first
 		w.send(wire.Request{Op: wire.OpUpdate, Updates: []wire.Update{{Kind: wire.Set, Pattern: encode("state", tuple.Bytes), Operand: state}}})

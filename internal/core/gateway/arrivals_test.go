@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/leases"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -22,9 +23,9 @@ func (r *rig) connectWith(id, firstSecret uint64, count int) wire.Welcome {
 
 func TestLongListsOfClaimsWaitOutsideWhileTooManyAreInside(t *testing.T) {
 	r := newRig(t, wire.LatestVersion)
-	require.Empty(t, r.connectWith(1, 1, mostArrivals+2*shortList).Code)
-	require.EqualValues(t, errcode.Overloaded, r.connectWith(2, 1, shortList+1).Code)
-	require.Empty(t, r.connectWith(3, 1, shortList).Code)
+	require.Empty(t, r.connectWith(1, 1, leases.MostArrivals+2*leases.ShortList).Code)
+	require.EqualValues(t, errcode.Overloaded, r.connectWith(2, 1, leases.ShortList+1).Code)
+	require.Empty(t, r.connectWith(3, 1, leases.ShortList).Code)
 }
 
 // listener keeps a client's latest reply.
@@ -48,12 +49,12 @@ func TestAPingListsFurtherClaimsAndAsksWhichHaveEnded(t *testing.T) {
 	require.Empty(t, list(true).Claims)
 
 	requireTold(t, r.lead(7, time.Second), 2, command.ConnectionOpen, command.ClaimListed)
-	r.pass(2 * heartbeatEvery)
+	r.pass(2 * leases.HeartbeatEvery)
 	r.endTurn()
 	r.heartbeats[0].answer(command.Answer{Outcome: doneOutcome, Token: 7, Claims: []uint64{c.Holder().Connection(), ended.Secret}})
 	r.endTurn()
 	require.Equal(t, []wire.ClaimID{ended}, list(true).Claims)
 
-	r.connectWith(2, 10, mostArrivals+2*shortList)
+	r.connectWith(2, 10, leases.MostArrivals+2*leases.ShortList)
 	require.EqualValues(t, errcode.Overloaded, list(false).Code)
 }

@@ -48,7 +48,7 @@ func TestASettingThatArrivesCancelledDoesNotRun(t *testing.T) {
 // The age of a request is negative once its client has been advised to move, and some delays go by that age.
 func TestATimerWithANegativeDelayRuns(t *testing.T) {
 	r, hasRun := newRig(t, wire.LatestVersion), false
-	r.gateway.after(-time.Second, func() { hasRun = true })
+	r.gateway.Later(-time.Second, func() { hasRun = true })
 	r.pass(time.Second)
 	require.True(t, hasRun)
 }

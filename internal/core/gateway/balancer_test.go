@@ -24,7 +24,7 @@ func (s seeded) Random() uint64 { return s.source.Uint64() }
 func TestClientsThatConnectedTogetherDoNotAllMoveTogether(t *testing.T) {
 	const clients = 100
 	r := newRig(t, wire.LatestVersion)
-	r.gateway.env = seeded{r.gateway.env, rand.NewPCG(1, 2)}
+	r.gateway.Env = seeded{r.gateway.Env, rand.NewPCG(1, 2)}
 	var all []*worker
 	for i := range clients {
 		all = append(all, r.connectFrom("machine", uint64(i+1)))

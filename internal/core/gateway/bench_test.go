@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/reads"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -14,7 +15,7 @@ import (
 // campaignRequest ends this many jobs, each with 22 results and a keep-best, and claims as many with a read.
 func campaignRequest(r *rig, jobs int) *wire.Request {
 	request := &wire.Request{
-		Op: wire.OpSettle, Space: 1, Slot: 3, Seq: 1 << 20, Stamp: 1 << 40, Shard: r.shardOf(anyJob),
+		Op: wire.OpSettle, Space: 1, Slot: 3, Seq: 1 << 20, Stamp: 1 << 39, Shard: r.shardOf(anyJob),
 		Pattern: anyJob, Max: uint32(jobs), Lease: &wire.Lease{}, Reads: paramOfJob,
 	}
 	for job := range jobs {
@@ -89,7 +90,7 @@ func BenchmarkCampaign(b *testing.B) {
 			}
 			for range 2 {
 				round()
-				r.pass(steadyAfter)
+				r.pass(reads.SteadyAfter)
 			}
 			b.ReportAllocs()
 			for b.Loop() {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
@@ -108,8 +109,8 @@ func TestARequestWithANaNCanBeRepeatedInAnotherLanguage(t *testing.T) {
 			return wire.Request{Op: wire.OpUpdate, Updates: []wire.Update{{Kind: wire.Set, Pattern: encode("a", tuple.Float), Operand: encode("a", nan)}}}
 		},
 	} {
-		require.Equal(t, digests(goNaN, request)[0], digests(pythonNaN|1<<63, request)[0])
-		require.NotEqual(t, digests(goNaN, request)[0], digests(math.Float64bits(math.Inf(1)), request)[0])
-		require.Contains(t, digests(goNaN, request), digestOf(t, request(math.Float64frombits(pythonNaN))), "as release 0.4 recorded it")
+		require.Equal(t, digests(kernel.GoNaN, request)[0], digests(kernel.PythonNaN|1<<63, request)[0])
+		require.NotEqual(t, digests(kernel.GoNaN, request)[0], digests(math.Float64bits(math.Inf(1)), request)[0])
+		require.Contains(t, digests(kernel.GoNaN, request), digestOf(t, request(math.Float64frombits(kernel.PythonNaN))), "as release 0.4 recorded it")
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -17,7 +18,7 @@ func TestChecksOfWritesTakeTurnsAtAskingEveryShard(t *testing.T) {
 		w.send(wire.Request{Op: wire.OpOut, Slot: slot, Tuples: encode(1), Check: true})
 	}
 	for r.endTurn(); len(r.calls) > 0; r.endTurn() {
-		require.LessOrEqual(t, len(r.calls), mostUnderWay[search]*int(r.placement.Shards))
+		require.LessOrEqual(t, len(r.calls), kernel.MostUnderWay[kernel.Search]*int(r.placement.Shards))
 		for _, call := range r.calls {
 			call.answer(status(command.None))
 		}

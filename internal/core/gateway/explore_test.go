@@ -9,6 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
+	"github.com/shardline/shardline/internal/core/gateway/stock"
+	"github.com/shardline/shardline/internal/core/gateway/take"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
@@ -45,7 +48,7 @@ func TestATakeFromAFullBagAsksFewOfManyShards(t *testing.T) {
 	w := r.connect(1)
 	w.send(wire.Request{Op: wire.OpIn, Pattern: anyJob})
 	asks := r.takeCalls()
-	require.Len(t, asks, firstWidth)
+	require.Len(t, asks, take.FirstWidth)
 	asks[0].answer(command.Answer{Outcome: command.Outcome{Status: command.Done}, Token: 1})
 	offer := w.expectReply().Offer
 	w.repeat(func(request *wire.Request) { request.Attempt = offer })
@@ -58,9 +61,9 @@ func TestATakeFromAnEmptyBagSoonWaitsOnEveryShard(t *testing.T) {
 	r := newWideRig(t)
 	r.connect(1).send(wire.Request{Op: wire.OpIn, Pattern: anyJob})
 	asked := map[uint32]bool{}
-	for range manyShards/fanWidth + 2 {
+	for range manyShards/kernel.FanWidth + 2 {
 		asks := r.takeCalls()
-		require.LessOrEqual(t, len(asks), fanWidth)
+		require.LessOrEqual(t, len(asks), kernel.FanWidth)
 		for _, ask := range asks {
 			asked[ask.shard] = true
 			ask.answer(status(command.Dry))
@@ -72,7 +75,7 @@ func TestATakeFromAnEmptyBagSoonWaitsOnEveryShard(t *testing.T) {
 func TestSilentShardsKeepATakeFromNoOther(t *testing.T) {
 	r := newWideRig(t)
 	r.connect(1).send(wire.Request{Op: wire.OpIn, Pattern: anyJob})
-	r.pass(time.Duration(manyShards/fanWidth+3) * askTimeout)
+	r.pass(time.Duration(manyShards/kernel.FanWidth+3) * take.AskTimeout)
 	require.Len(t, r.takeCalls(), manyShards)
 }
 
@@ -87,7 +90,7 @@ func TestEachOfManyGatewaysWatchesFewShardsAtOnceAndAllInTurn(t *testing.T) {
 	var watches []*leaderCall
 	for len(watches) < manyShards {
 		w.send(wire.Request{Op: wire.OpClaim, Pattern: anyJob})
-		r.pass(stockTick)
+		r.pass(stock.StockTick)
 		for _, call := range r.takeCalls() {
 			if _, ok := call.command.(*command.Supply); ok {
 				watches = append(watches, call)
@@ -102,7 +105,7 @@ func TestEachOfManyGatewaysWatchesFewShardsAtOnceAndAllInTurn(t *testing.T) {
 		}
 	}
 	require.Len(t, shards, manyShards)
-	require.Equal(t, fanWidth, waiting)
+	require.Equal(t, kernel.FanWidth, waiting)
 }
 
 func TestATakerThatAlwaysMeetsANewPoolReachesEveryShard(t *testing.T) {
@@ -128,7 +131,7 @@ func TestATakerThatAlwaysMeetsANewPoolReachesEveryShard(t *testing.T) {
 func TestAHeadStartKeepsATakeFromNoOtherShard(t *testing.T) {
 	for name, end := range map[string]func(*rig, *leaderCall){
 		"dry":    func(_ *rig, first *leaderCall) { first.answer(status(command.Dry)) },
-		"silent": func(r *rig, _ *leaderCall) { r.pass(2 * askTimeout) },
+		"silent": func(r *rig, _ *leaderCall) { r.pass(2 * take.AskTimeout) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, wire.LatestVersion)

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
+	"github.com/shardline/shardline/internal/core/gateway/query"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -42,7 +44,7 @@ func TestARequestWidensAsFarAsItsShardsShareNodes(t *testing.T) {
 		request.Pattern = anyJob
 		require.LessOrEqual(t, len(roundTrips(t, 5, request)), 6, "%+v", request)
 		for _, wave := range roundTrips(t, manyShards, request) {
-			require.LessOrEqual(t, wave, fanWidth, "%+v", request)
+			require.LessOrEqual(t, wave, kernel.FanWidth, "%+v", request)
 		}
 	}
 }
@@ -51,8 +53,8 @@ func TestSilentShardsKeepALargeTopFromNoOtherWhileItsAnswersFit(t *testing.T) {
 	const most = 1000
 	r := newWideRig(t)
 	r.connect(1).send(wire.Request{Op: wire.OpTop, Pattern: anyJob, Field: 1, Max: most})
-	r.pass(20 * fanTimeout)
-	require.Len(t, r.takeCalls(), askedAtOnce/most)
+	r.pass(20 * kernel.FanTimeout)
+	require.Len(t, r.takeCalls(), query.AskedAtOnce/most)
 }
 
 func TestAScanThroughEmptyShardsEndsItsPageInTime(t *testing.T) {
@@ -64,7 +66,7 @@ func TestAScanThroughEmptyShardsEndsItsPageInTime(t *testing.T) {
 	r.endTurn()
 	r.calls = slices.DeleteFunc(r.calls, func(call *leaderCall) bool { return call.command.Kind() == command.KindRead })
 	_, second := expectCall[*command.Scan](r)
-	r.pass(longestPage)
+	r.pass(kernel.LongestPage)
 	second.answer(status(command.Done))
 	page := w.expectReply()
 	require.Zero(t, page.Count)

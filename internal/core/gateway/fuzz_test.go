@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/gatewaytest"
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -15,12 +17,12 @@ func FuzzRequest(f *testing.F) {
 	job, anyJob := encode("job", 17, 0.5), encode("job", 17, tuple.Float)
 	best := wire.Update{Kind: wire.KeepMax, Pattern: anyJob, Field: 2, Operand: job, Initial: job}
 	reads := [][]byte{wire.AppendJobField([]byte{0x92, 7}, 1), anyJob}
-	fuzzRequests(f, &loneGateway().wiring, func(t *testing.T, p *preparer, asked *wire.Request, placement tuple.Placement) {
-		_, freshErr := p.prepare(new(*asked), placement)
+	gatewaytest.FuzzRequests(f, &loneGateway().wiring, func(t *testing.T, p *kernel.Preparer, asked *wire.Request, placement tuple.Placement) {
+		_, freshErr := p.Prepare(new(*asked), placement)
 		// What a preparer remembers of earlier requests must change no verdict.
-		_, err := p.prepare(&wire.Request{Op: wire.OpFinish, Claim: &wire.ClaimID{}, Updates: []wire.Update{best}, Pattern: anyJob, Reads: reads}, placement)
+		_, err := p.Prepare(&wire.Request{Op: wire.OpFinish, Claim: &wire.ClaimID{}, Updates: []wire.Update{best}, Pattern: anyJob, Reads: reads}, placement)
 		require.NoError(t, err)
-		r, err := p.prepare(asked, placement)
+		r, err := p.Prepare(asked, placement)
 		require.Equal(t, freshErr, err)
 		if err != nil {
 			return
@@ -36,8 +38,8 @@ func FuzzRequest(f *testing.F) {
 func FuzzCursor(f *testing.F) {
 	pattern := encode(tuple.Any, tuple.Int)
 	f.Add(pattern, command.Cursor{Signature: append([]byte{255}, make([]byte, 300)...)}.Encode())
-	f.Add(pattern, cursorAt("job", 1))
-	f.Add(encode(tuple.Where(tuple.Int).Ge(0), tuple.Int), cursorAt(7, 1))
+	f.Add(pattern, gatewaytest.CursorAt("job", 1))
+	f.Add(encode(tuple.Where(tuple.Int).Ge(0), tuple.Int), gatewaytest.CursorAt(7, 1))
 	f.Fuzz(func(t *testing.T, pattern, cursor []byte) {
 		at, ok := command.ReadCursor(cursor)
 		if p, err := tuple.ParsePattern(pattern); ok && err == nil && p.Admits(at.Signature) {

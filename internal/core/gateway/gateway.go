@@ -13,138 +13,164 @@ import (
 	"cmp"
 
 	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/gateway/bulk"
+	"github.com/shardline/shardline/internal/core/gateway/campaign"
+	"github.com/shardline/shardline/internal/core/gateway/carry"
+	"github.com/shardline/shardline/internal/core/gateway/finish"
+	"github.com/shardline/shardline/internal/core/gateway/inspect"
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
+	"github.com/shardline/shardline/internal/core/gateway/manage"
+	"github.com/shardline/shardline/internal/core/gateway/probes"
+	"github.com/shardline/shardline/internal/core/gateway/put"
+	"github.com/shardline/shardline/internal/core/gateway/query"
+	"github.com/shardline/shardline/internal/core/gateway/reads"
+	"github.com/shardline/shardline/internal/core/gateway/stock"
+	"github.com/shardline/shardline/internal/core/gateway/take"
+	"github.com/shardline/shardline/internal/core/gateway/values"
+	"github.com/shardline/shardline/internal/core/gateway/watch"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// Whole is the clients of one node. Its methods are called on the loop, unless they say otherwise.
-type Whole struct {
-	*Gateway
+// These are the kernel's types that a node's shell uses.
+type (
+	Client   = kernel.Client
+	Request  = kernel.Request
+	Conn     = kernel.Conn
+	Stats    = kernel.Stats
+	Balancer = kernel.Balancer
+)
+
+// Gateway is the clients of one node. Its methods are called on the loop, unless they say otherwise.
+type Gateway struct {
+	*kernel.Gateway
 	wiring wiring
 }
 
 // New returns a gateway with no clients. memoryBytes is 1 GiB if it is zero.
-func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Whole {
-	g := new(Whole)
+func New(e env.Env, links *link.Links, c kernel.Cluster, memoryBytes int64) *Gateway {
+	g := new(Gateway)
 	w := &g.wiring
-	k := newKernel(e, links, c, int(cmp.Or(memoryBytes, 1<<30)), w)
+	k := kernel.New(e, links, c, int(cmp.Or(memoryBytes, 1<<30)), w)
 	g.Gateway = k
-	w.prober = newProber(k, func(key queryKey) bool { return w.take.hasPlacedPool(key) })
-	w.stock = newStockRoom(k)
-	w.reads = newReads(k, w.prober)
-	w.put = newPutRoom(k)
-	w.inspect = newInspectRoom(k, func(key queryKey) bool { return w.take.hasPool(key) })
-	w.take = newTakeRoom(k, w.prober, w.stock, w.inspect)
-	w.finish = newFinishRoom(k, w.reads, w.stock)
-	w.query = newQueryRoom(k)
-	w.watch = newWatchRoom(k)
-	w.campaign = newWaitRoom(k, w.prober)
-	w.manage = newManageRoom(k)
-	w.carry = newCarryRoom(k)
-	links.OnMemo, links.OnStall, links.OnOverdue = w.inspect.receiveMemo, w.carry.startCarrier, w.carry.carryOverdue
+	w.prober = probes.New(k, func(key kernel.QueryKey) bool { return w.take.HasPlacedPool(key) })
+	w.stock = stock.New(k)
+	w.reads = reads.New(k, w.prober)
+	w.put = put.New(k)
+	w.inspect = inspect.New(k, func(key kernel.QueryKey) bool { return w.take.HasPool(key) })
+	w.take = take.New(k, w.prober, w.stock, w.inspect)
+	w.finish = finish.New(k, w.reads, w.stock)
+	w.query = query.New(k)
+	w.watch = watch.New(k)
+	w.campaign = campaign.New(k, w.prober)
+	w.manage = manage.New(k)
+	w.carry = carry.New(k)
+	links.OnMemo, links.OnStall, links.OnOverdue = w.inspect.ReceiveMemo, w.carry.StartCarrier, w.carry.CarryOverdue
 	return g
 }
 
 // Flush ends the gateway's turn. If it reports more, the next should not wait for an event.
-func (g *Whole) Flush() (more bool) {
+func (g *Gateway) Flush() (more bool) {
 	w := &g.wiring
-	w.reads.flush()
-	w.finish.flushSettles()
-	w.query.mergeTops()
-	g.flushShares()
-	w.watch.flushWatches()
-	g.places.flush(g.env.Now())
-	return w.query.isMerging()
+	w.reads.Flush()
+	w.finish.Flush()
+	w.query.MergeTops()
+	g.FlushShares()
+	w.watch.Flush()
+	g.Places.Flush(g.Env.Now())
+	return w.query.IsMerging()
 }
 
 // Tick runs the gateway's timers.
-func (g *Whole) Tick() {
+func (g *Gateway) Tick() {
 	w := &g.wiring
-	g.startTick()
-	w.reads.tick()
-	w.finish.tick()
-	g.leases.tickHoldings()
-	w.manage.resumeDrops()
-	w.take.keepAttempts()
-	g.moveClients()
-	w.carry.tickCarriers()
-	g.watchForCutOff()
+	g.StartTick()
+	w.reads.Tick()
+	w.finish.Tick()
+	g.Leases.Tick()
+	w.manage.ResumeDrops()
+	w.take.KeepAttempts()
+	g.MoveClients()
+	w.carry.Tick()
+	g.WatchForCutOff()
 }
 
 // IsUndoing reports whether the gateway carries on with the undo of a client that has left.
-func (g *Whole) IsUndoing() bool { return g.wiring.take.isUndoing() }
+func (g *Gateway) IsUndoing() bool { return g.wiring.take.IsUndoing() }
 
 // Fleets returns this gateway's share of each.
-func (g *Whole) Fleets() []admin.Fleet { return g.wiring.inspect.Fleets() }
+func (g *Gateway) Fleets() []admin.Fleet { return g.wiring.inspect.Fleets() }
 
 // ListLedBags adds up the bags of the shards that this node leads, which takes no message to another. It calls done once.
-func (g *Whole) ListLedBags(done func(admin.Bags)) { g.wiring.inspect.ListLedBags(done) }
+func (g *Gateway) ListLedBags(done func(admin.Bags)) { g.wiring.inspect.ListLedBags(done) }
 
 // wiring has the rooms, and passes the kernel's questions on to them.
 type wiring struct {
 	// Other rooms use these three.
-	prober *prober
-	stock  *stockRoom
-	reads  *reads
+	prober *probes.Room
+	stock  *stock.Room
+	reads  *reads.Room
 
-	put      *putRoom
-	take     *takeRoom
-	finish   *finishRoom
-	query    *queryRoom
-	watch    *watchRoom
-	campaign *waitRoom
-	manage   *manageRoom
-	inspect  *inspectRoom
-	carry    *carryRoom
+	put      *put.Room
+	take     *take.Room
+	finish   *finish.Room
+	query    *query.Room
+	watch    *watch.Room
+	campaign *campaign.Room
+	manage   *manage.Room
+	inspect  *inspect.Room
+	carry    *carry.Room
 }
 
-// operationFor says which room serves each request.
-func (w *wiring) operationFor(r *wire.Request, isDirected bool, view *topology.View) operation {
+// OperationFor says which room serves each request.
+func (w *wiring) OperationFor(r *wire.Request, isDirected bool, view *topology.View) kernel.Operation {
 	switch r.Op {
 	case wire.OpOut:
-		return w.put.operationFor()
+		return w.put.OperationFor()
 	case wire.OpFinish, wire.OpRelease, wire.OpFail, wire.OpSettle, wire.OpRenew, wire.OpAnnounce:
-		return w.finish.operationFor(r.Op)
+		return w.finish.OperationFor(r.Op)
 	case wire.OpRd, wire.OpRdp:
-		return w.reads.operationFor(isDirected)
+		return w.reads.OperationFor(isDirected)
 	case wire.OpCount, wire.OpScan, wire.OpTop:
-		return w.query.operationFor(r.Op)
+		return w.query.OperationFor(r.Op)
 	case wire.OpWatch:
-		return w.watch.operationFor()
+		return w.watch.OperationFor()
 	case wire.OpWait, wire.OpLinkStage:
-		return w.campaign.operationFor(r)
+		return w.campaign.OperationFor(r)
 	case wire.OpHeld:
-		return w.inspect.operationFor(r.Op)
+		return w.inspect.OperationFor(r.Op)
 	case wire.OpSpace, wire.OpBag, wire.OpSetBag, wire.OpAdmin:
 		if r.Op == wire.OpAdmin && r.Name == admin.ListBags {
-			return w.inspect.operationFor(r.Op)
+			return w.inspect.OperationFor(r.Op)
 		}
-		return w.manage.operationFor(r)
+		return w.manage.OperationFor(r)
 	default:
 		if r.Op.IsOfValues() || r.Op == wire.OpGetState {
-			return valueOperation(r.Op)
+			return values.OperationFor(r.Op)
 		}
-		if o := bulkOperationFor(r, view); o != nil {
+		if o := bulk.OperationFor(r, view); o != nil {
 			return o
 		}
-		return w.take.operationFor(r, isDirected)
+		return w.take.OperationFor(r, isDirected)
 	}
 }
 
-func (w *wiring) prepared(p *preparer, r *Request) (*Request, error) { return p.withRecovery(r) }
-
-func (w *wiring) isAwaited(key queryKey) bool {
-	return w.take.hasPool(key) || w.prober.awaitsMatch(key)
+func (w *wiring) Prepared(p *kernel.Preparer, r *kernel.Request) (*kernel.Request, error) {
+	return take.WithRecovery(p, r)
 }
 
-func (w *wiring) connected(hello *wire.Hello) { w.inspect.greet(hello) }
+func (w *wiring) IsAwaited(key kernel.QueryKey) bool {
+	return w.take.HasPool(key) || w.prober.AwaitsMatch(key)
+}
 
-func (w *wiring) closed(c *Client) { w.inspect.seeOff(c) }
+func (w *wiring) Connected(hello *wire.Hello) { w.inspect.Greet(hello) }
 
-func (w *wiring) hearSlotReport(c *Client, r *wire.Request) { w.inspect.hearSlotReport(c, r) }
+func (w *wiring) Closed(c *kernel.Client) { w.inspect.SeeOff(c) }
 
-func (w *wiring) readFor(claimed *Request) (*Request, *wire.Reply) {
-	return w.reads.readFor(claimed)
+func (w *wiring) HearSlotReport(c *kernel.Client, r *wire.Request) { w.inspect.HearSlotReport(c, r) }
+
+func (w *wiring) ReadFor(claimed *kernel.Request) (*kernel.Request, *wire.Reply) {
+	return w.reads.ReadFor(claimed)
 }

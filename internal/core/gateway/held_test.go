@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -19,7 +20,7 @@ func TestASlowListingOfClaimsEndsItsPageWithACursor(t *testing.T) {
 		for range 2 {
 			_, call := expectCall[*command.Held](r)
 			asked[call.shard] = true
-			r.pass(longestPage * 3 / 5)
+			r.pass(kernel.LongestPage * 3 / 5)
 			call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done}, Shown: &command.Shown{Held: make([]command.HeldJob, 1)}})
 		}
 		request.Cursor = w.expectReply().Cursor

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
@@ -65,7 +66,7 @@ func TestASlowListingOfNoClaimsEndsItsPageWithACursor(t *testing.T) {
 	asked := map[uint32]bool{}
 	serve := func(call *leaderCall) {
 		if len(asked) == 0 {
-			r.pass(longestPage)
+			r.pass(kernel.LongestPage)
 		}
 		asked[call.shard] = true
 		call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done}, Shown: new(command.Shown)})
@@ -157,10 +158,10 @@ func TestProbesLogMarksFromTheStartOnlyWhileOthersHaveNeededThem(t *testing.T) {
 }
 
 func TestRequestsThatNeedEveryShardAskThemAllAtOnce(t *testing.T) {
-	defer func(usual int) { fanWidth = usual }(fanWidth)
-	fanWidth = 5
+	defer func(usual int) { kernel.FanWidth = usual }(kernel.FanWidth)
+	kernel.FanWidth = 5
 	r := newRig(t, wire.LatestVersion)
-	members := slices.Repeat([]catalog.Member{{State: catalog.Active}}, fanWidth)
+	members := slices.Repeat([]catalog.Member{{State: catalog.Active}}, kernel.FanWidth)
 	r.view = topology.NewView(&catalog.State{Shards: 64, Members: members, Spaces: []catalog.Space{{ID: 1, Name: "default"}}, ClusterVersion: wire.LatestVersion})
 	r.pass(env.TickInterval)
 	for _, op := range []wire.Op{wire.OpCount, wire.OpWait} {
@@ -212,7 +213,7 @@ func TestAScanPassesEmptyShardsAllAtOnce(t *testing.T) {
 		case call.shard == 20 || call.shard == 50:
 			call.answer(found(encode(call.shard), 1))
 		case !isProbe:
-			r.gateway.after(0, func() { call.answer(status(command.Done)) }) // A page waits for its turn.
+			r.gateway.Later(0, func() { call.answer(status(command.Done)) }) // A page waits for its turn.
 		case call.shard != 30: // That one waits for a shipment.
 			call.answer(status(command.None))
 		}

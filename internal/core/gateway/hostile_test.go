@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -14,7 +15,7 @@ import (
 func TestCursorThatIsCutShortIsRefused(t *testing.T) {
 	r := newRig(t, wire.LatestVersion)
 	w, pattern := r.connect(1), encode(tuple.Where(tuple.Int).Ge(0), tuple.Int)
-	whole := clientCursor(0, command.Cursor{Signature: tuple.AppendSignature(nil, tuple.Fields(encode(7, 1), nil))}.Encode())
+	whole := kernel.ClientCursor(0, command.Cursor{Signature: tuple.AppendSignature(nil, tuple.Fields(encode(7, 1), nil))}.Encode())
 	for size := 5; size < len(whole); size++ {
 		w.send(wire.Request{Op: wire.OpScan, Pattern: pattern, Cursor: whole[:size]})
 		require.EqualValues(t, errcode.Invalid, w.expectReply().Code)

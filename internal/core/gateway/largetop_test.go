@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -18,7 +19,7 @@ func TestFewLargeTopsAreUnderWayAndSmallOnesPassThem(t *testing.T) {
 	for slot := range uint32(30) {
 		greedy.send(wire.Request{Op: wire.OpTop, Slot: slot, Pattern: pattern, Field: 1, Max: 1 << 16})
 	}
-	r.pass(4 * slowRequest)
+	r.pass(4 * kernel.SlowRequest)
 	asked := 0
 	for _, call := range r.calls {
 		asked += int(call.command.(*command.Top).Max)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/leases"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -18,7 +19,7 @@ func (r *rig) connectForLosses(claims ...wire.ClaimID) *worker {
 
 // endByHeartbeat has the leader with the token 7 say that a claim of the worker has ended.
 func (w *worker) endByHeartbeat(secret uint64) {
-	w.rig.pass(2 * heartbeatEvery)
+	w.rig.pass(2 * leases.HeartbeatEvery)
 	w.rig.heartbeats[0].answer(command.Answer{Outcome: doneOutcome, Token: 7, Claims: []uint64{w.client.Holder().Connection(), secret}})
 	w.rig.heartbeats = nil
 }
@@ -49,7 +50,7 @@ func TestANewLeaderTellsOfAClaimThatWasLostUnderTheLast(t *testing.T) {
 	w := r.connectForLosses()
 	claims := w.win(1, 2)
 	r.lead(7, time.Second)
-	r.pass(2 * heartbeatEvery)
+	r.pass(2 * leases.HeartbeatEvery)
 	r.heartbeats[0].answer(command.Answer{Outcome: doneOutcome, Token: 9})
 	w.endByReport(9, 1)
 	require.Equal(t, claims[:1], w.expectReply().Lost)

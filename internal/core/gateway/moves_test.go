@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/carry"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
@@ -131,8 +132,8 @@ func TestAProbeThatWaitsForAShipmentHasItsEndCarried(t *testing.T) {
 			greeting, want = command.Outcome{Status: command.Missed}, &command.Carry{To: probe.shard, EndsFrom: 1}
 		}
 		require.Equal(t, source, answerNext[*command.Deliver](r, greeting).From)
-		carry, call := expectCall[*command.Carry](r)
-		require.Equal(t, want, carry)
+		fetch, call := expectCall[*command.Carry](r)
+		require.Equal(t, want, fetch)
 		require.Equal(t, source, call.shard)
 		end := &command.Deliver{From: source, First: 5, Messages: []command.Message{(&command.Announcement{Stage: command.Withdrawn}).Message(probe.shard, 1)}}
 		call.answer(command.Answer{Outcome: doneOutcome, Body: command.Append(nil, end, wire.LatestVersion)})
@@ -142,7 +143,7 @@ func TestAProbeThatWaitsForAShipmentHasItsEndCarried(t *testing.T) {
 
 		probe.answer(status(command.None))
 		require.Empty(t, w.expectReply().Code)
-		r.pass(2 * overdueLapse)
+		r.pass(2 * carry.OverdueLapse)
 		require.Zero(t, r.gateway.wiring.carry.Len())
 	}
 }

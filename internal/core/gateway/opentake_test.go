@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/take"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -162,7 +163,7 @@ func TestATakeMakesNoAttemptOnAnUrgentShardThatIsSilent(t *testing.T) {
 	_, asked := expectCall[*command.Reserve](r)
 	require.Equal(t, silent, asked.shard)
 
-	r.pass(2 * urgentWait)
+	r.pass(2 * take.UrgentWait)
 	require.True(t, asked.withdrawn)
 	for _, call := range r.calls {
 		if _, reserves := call.command.(*command.Reserve); reserves && call.shard != silent {

@@ -15,7 +15,7 @@ func TestANamedTakeInAnyAreaCanBeAcknowledged(t *testing.T) {
 	require.NoError(t, err)
 	for _, area := range []wire.Area{wire.Waiting, wire.Parked, wire.Loading} {
 		digestOf := func(op wire.Op) uint64 {
-			p, err := preparerIn(new(topology.View)).prepare(&wire.Request{Op: op, Area: area, Name: "a", Pattern: pattern}, tuple.Placement{Shards: 1})
+			p, err := preparerIn(new(topology.View)).Prepare(&wire.Request{Op: op, Area: area, Name: "a", Pattern: pattern}, tuple.Placement{Shards: 1})
 			require.NoError(t, err)
 			return p.KnownDigests()[0]
 		}
@@ -27,7 +27,7 @@ func TestANamedRequestMustRepeatItsDelay(t *testing.T) {
 	for _, op := range []wire.Op{wire.OpRelease, wire.OpFail} {
 		digests := map[uint64]bool{}
 		for _, millis := range []uint64{0, 1000, 2000} {
-			p, err := preparerIn(nil).prepare(&wire.Request{Op: op, Name: "a", Claim: &wire.ClaimID{}, DelayMillis: millis}, tuple.Placement{Shards: 1})
+			p, err := preparerIn(nil).Prepare(&wire.Request{Op: op, Name: "a", Claim: &wire.ClaimID{}, DelayMillis: millis}, tuple.Placement{Shards: 1})
 			require.NoError(t, err)
 			digests[p.KnownDigests()[0]] = true
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/query"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -20,7 +21,7 @@ func TestAScansViewIsReportedUntilItEndsOrItsClientLeaves(t *testing.T) {
 		call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done, Count: 1, Tuples: job}, Cursor: cursor.Encode()})
 		w.expectReply()
 		for i := range 3 {
-			r.pass(2 * readersEvery)
+			r.pass(2 * query.ReadersEvery)
 			report, call := expectCall[*command.Readers](r)
 			require.Equal(t, []uint64{7}, report.Views)
 			answer := status(command.Done)
@@ -31,7 +32,7 @@ func TestAScansViewIsReportedUntilItEndsOrItsClientLeaves(t *testing.T) {
 			}
 			call.answer(answer)
 		}
-		r.pass(4 * readersEvery)
+		r.pass(4 * query.ReadersEvery)
 		r.expectNoCall()
 	}
 }

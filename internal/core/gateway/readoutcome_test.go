@@ -6,13 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/reads"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 func TestALargeMatchIsFetchedOnceAndThenOnlyChecked(t *testing.T) {
 	r := newRig(t, wire.LatestVersion)
-	w, large := r.connect(1), encode("param", 7, strings.Repeat("x", largeMatch))
+	w, large := r.connect(1), encode("param", 7, strings.Repeat("x", reads.LargeMatch))
 	claimReads := func(answer command.Answer) []byte {
 		w.send(wire.Request{Op: wire.OpClaim, Pattern: anyJob, Reads: paramOfJob, Digests: true})
 		_, call := expectCall[*command.Take](r)
@@ -28,9 +29,9 @@ func TestALargeMatchIsFetchedOnceAndThenOnlyChecked(t *testing.T) {
 	digest := wire.AppendDigest(nil, new(wire.DigestOf(large)))
 	require.Equal(t, digest, claimReads(found(large, 1)))
 	require.Equal(t, digest, claimReads(versions(1)))
-	require.Less(t, r.gateway.wiring.reads.Bytes(), largeMatch)
+	require.Less(t, r.gateway.wiring.reads.Bytes(), reads.LargeMatch)
 
-	r.pass(steadyAfter)
+	r.pass(reads.SteadyAfter)
 	require.Equal(t, digest, claimReads(versions(1)))
 	w.send(wire.Request{Op: wire.OpRdp, Pattern: param7})
 	_, fetch := expectCall[*command.Read](r)
@@ -41,7 +42,7 @@ func TestALargeMatchIsFetchedOnceAndThenOnlyChecked(t *testing.T) {
 
 func TestASizableMatchGoesAsADigestOnceItIsReadAgain(t *testing.T) {
 	r := newRig(t, wire.LatestVersion)
-	w, sizable := r.connect(1), encode("param", 7, strings.Repeat("x", sizableMatch))
+	w, sizable := r.connect(1), encode("param", 7, strings.Repeat("x", reads.SizableMatch))
 	w.send(wire.Request{Op: wire.OpRd, Pattern: param7, Digests: true})
 	_, call := expectCall[*command.Read](r)
 	call.answer(found(sizable, 1))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/reads"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -97,7 +98,7 @@ func TestAClaimIsHeldWhileItsReadIsSlowAndThenComesWithoutIt(t *testing.T) {
 	require.True(t, w.client.HoldsClaims(), "the claim is not held")
 	w.expectNoReply()
 
-	r.pass(readTimeout)
+	r.pass(reads.ReadTimeout)
 	reply := w.expectReply()
 	require.Len(t, reply.Claims, 1)
 	require.Equal(t, wire.AppendNotRead(nil), reply.Reads)
@@ -112,16 +113,16 @@ func TestAReplySaysHowLongItsRequestWaitedBeforeItsReads(t *testing.T) {
 	r.pass(3 * time.Second)
 	call.answer(command.Answer{Outcome: granted(70, encode("job", 7))})
 	_, call = expectCall[*command.Read](r)
-	r.pass(readTimeout / 2)
+	r.pass(reads.ReadTimeout / 2)
 	call.answer(command.Answer{Outcome: granted(0, oldParam)})
-	require.EqualValues(t, (3*time.Second - noticeLife).Milliseconds(), w.expectReply().WaitedMillis)
+	require.EqualValues(t, (3*time.Second - reads.NoticeLife).Milliseconds(), w.expectReply().WaitedMillis)
 }
 
 func TestAClaimWaitsLongerForItsReadWhileChecksAreSlow(t *testing.T) {
 	r := newRig(t, wire.LatestVersion)
 	r.keepCopy(param7, oldParam)
 	w := r.connect(1)
-	for _, took := range []time.Duration{readTimeout * 3 / 4, 2 * readTimeout} {
+	for _, took := range []time.Duration{reads.ReadTimeout * 3 / 4, 2 * reads.ReadTimeout} {
 		claimJob7(r, w, nil)
 		_, check := expectCall[*command.BagVersions](r)
 		r.pass(took)
@@ -130,7 +131,7 @@ func TestAClaimWaitsLongerForItsReadWhileChecksAreSlow(t *testing.T) {
 	}
 	r.pass(5 * time.Second)
 	claimJob7(r, w, nil)
-	r.pass(readTimeout)
+	r.pass(reads.ReadTimeout)
 	require.Equal(t, wire.AppendNotRead(nil), w.expectReply().Reads)
 }
 
@@ -141,7 +142,7 @@ func TestReadsNeverCostAClaim(t *testing.T) {
 		"too large": func(_ *rig, _ *worker, c *leaderCall) {
 			c.answer(found(encode("param", 7, strings.Repeat("x", limits.ReadBytes+limits.ClaimReadBytes)), 1))
 		},
-		"slow while the lease runs": func(r *rig, _ *worker, _ *leaderCall) { r.pass(detachedTimeout) },
+		"slow while the lease runs": func(r *rig, _ *worker, _ *leaderCall) { r.pass(reads.DetachedTimeout) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, wire.LatestVersion)
@@ -234,7 +235,7 @@ func TestAnEarlyCheckDoesNotServeAReadThatItMayPrecede(t *testing.T) {
 			settle, check := finishWithReads(r, w, c.results)
 			check.answer(versions(1))
 			if c.isSlow {
-				r.pass(2 * noticeLife)
+				r.pass(2 * reads.NoticeLife)
 			}
 			r.endTurn()
 			settle.answer(command.Answer{Outcome: granted(70, encode("job", 7)), Noticed: c.noticed})
@@ -264,12 +265,12 @@ func TestANoticeBeforeTheCommitServesNoReadOfItsOwnShard(t *testing.T) {
 func TestAReadDoesNotWaitForTheAnswersToEarlierChecks(t *testing.T) {
 	r := newRig(t, wire.LatestVersion)
 	r.keepCopy(param7, oldParam)
-	for id := range spacedChecks + 1 {
+	for id := range reads.SpacedChecks + 1 {
 		r.connect(uint64(id + 1)).send(wire.Request{Op: wire.OpRd, Pattern: param7})
-		if id < spacedChecks {
+		if id < reads.SpacedChecks {
 			expectCall[*command.BagVersions](r)
 		}
-		r.now += checkGap
+		r.now += reads.CheckGap
 	}
 	r.expectNoCall()
 }

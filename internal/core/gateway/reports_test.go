@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
+	"github.com/shardline/shardline/internal/core/gateway/leases"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -58,7 +60,7 @@ func TestAClaimIsReportedOnceToEachLeaderAndOnceAtItsConnectionsEnd(t *testing.T
 	requireTold(t, r.lead(9, 5*time.Second), count, command.ConnectionClosed, command.ClaimKnown)
 	r.pass(time.Second)
 	require.Empty(t, r.heartbeats)
-	require.False(t, r.gateway.leases.holdsClaims())
+	require.False(t, r.gateway.Leases.HoldsClaims())
 }
 
 func TestASlowLeaderGetsNoFurtherReportsAndADeafGatewayStopsItsHeartbeats(t *testing.T) {
@@ -69,8 +71,8 @@ func TestASlowLeaderGetsNoFurtherReportsAndADeafGatewayStopsItsHeartbeats(t *tes
 	w.client.Close()
 	r.pass(10 * time.Second)
 	require.Len(t, r.reports, 1)
-	requireTold(t, r.reports[0].command.(*command.Report).Holdings, queuedPerTick, command.ConnectionClosed, command.ClaimKnown)
-	require.Len(t, r.heartbeats, mostHeartbeats)
+	requireTold(t, r.reports[0].command.(*command.Report).Holdings, leases.QueuedPerTick, command.ConnectionClosed, command.ClaimKnown)
+	require.Len(t, r.heartbeats, leases.MostHeartbeats)
 }
 
 func TestAJobThatEndsSoonIsNeverReported(t *testing.T) {
@@ -89,7 +91,7 @@ func TestAHangUpAfterAMoveIsReportedAsThat(t *testing.T) {
 	w := r.connect(1)
 	w.win(1, 1)
 	r.lead(7, time.Second)
-	w.client.expectMove()
+	w.client.ExpectMove()
 	w.client.Close()
 	requireTold(t, r.lead(7, time.Second), 1, command.ConnectionSentAway, command.ClaimKnown)
 }
@@ -99,31 +101,31 @@ func TestAHeartbeatTellsOfClaimsThatOthersHaveEnded(t *testing.T) {
 	w := r.connect(1)
 	claims := w.win(1, 2)
 	r.lead(7, time.Second)
-	r.pass(2 * heartbeatEvery)
+	r.pass(2 * leases.HeartbeatEvery)
 	r.heartbeats[0].answer(command.Answer{Outcome: doneOutcome, Token: 7, Claims: []uint64{w.client.Holder().Connection(), 2}})
-	r.pass(2 * heartbeatEvery)
+	r.pass(2 * leases.HeartbeatEvery)
 	require.Equal(t, &command.Heartbeat{Token: 7, Heard: 1}, r.heartbeats[len(r.heartbeats)-1].command)
-	require.True(t, r.gateway.leases.mayHold(w.client.Holder(), claims[0]))
-	require.False(t, r.gateway.leases.mayHold(w.client.Holder(), claims[1]))
+	require.True(t, r.gateway.Leases.MayHold(w.client.Holder(), claims[0]))
+	require.False(t, r.gateway.Leases.MayHold(w.client.Holder(), claims[1]))
 }
 
 func TestALongListOfClaimsIsReportedByPartsAndPassedByShortOnes(t *testing.T) {
 	r := newRig(t, wire.LatestVersion)
-	long := make([]wire.ClaimID, 5*queuedPerTick)
+	long := make([]wire.ClaimID, 5*leases.QueuedPerTick)
 	for i := range long {
 		long[i].Secret = uint64(i + 2)
 	}
 	heavy, _ := r.gateway.Connect(&worker{}, &wire.Hello{Version: wire.Version, Client: 1, Claims: long})
 	light, _ := r.gateway.Connect(&worker{}, &wire.Hello{Version: wire.Version, Client: 3, Claims: []wire.ClaimID{{Secret: 1}}})
 	r.pass(time.Second)
-	unreported, _ := r.gateway.leases.unreported(0)
-	require.LessOrEqual(t, len(long)-unreported, queuedPerTick)
+	unreported, _ := r.gateway.Leases.Unreported(0)
+	require.LessOrEqual(t, len(long)-unreported, leases.QueuedPerTick)
 	require.Equal(t, light.Holder().Connection(), r.reports[0].command.(*command.Report).Holdings[1].Connection)
-	require.True(t, r.gateway.leases.mayHold(heavy.Holder(), long[len(long)-1]))
+	require.True(t, r.gateway.Leases.MayHold(heavy.Holder(), long[len(long)-1]))
 
 	requireTold(t, r.lead(7, time.Second), len(long)+1, command.ConnectionOpen, command.ClaimListed)
 	requireTold(t, r.lead(9, time.Second), len(long)+1, command.ConnectionOpen, command.ClaimKnown)
-	unreported, _ = r.gateway.leases.unreported(0)
+	unreported, _ = r.gateway.Leases.Unreported(0)
 	require.Zero(t, unreported)
 }
 
@@ -136,13 +138,13 @@ func TestHeartbeatsNameAClientWhoseRetriedClaimIsHeldBack(t *testing.T) {
 		last.send(wire.Request{Op: wire.OpClaim, Pattern: anyJob})
 		r.endTurn()
 	}
-	r.pass(2 * heartbeatEvery)
-	require.Equal(t, []uint64{last.client.id}, r.heartbeats[0].command.(*command.Heartbeat).Retrying)
+	r.pass(2 * leases.HeartbeatEvery)
+	require.Equal(t, []uint64{last.client.ID()}, r.heartbeats[0].command.(*command.Heartbeat).Retrying)
 
 	last.client.Close()
 	r.endTurn()
 	r.heartbeats = nil
-	r.pass(2 * heartbeatEvery)
+	r.pass(2 * leases.HeartbeatEvery)
 	require.Empty(t, r.heartbeats)
 }
 
@@ -154,16 +156,16 @@ func TestAClaimThatAnotherConnectionHasEndedIsKnownAsThatAtOnce(t *testing.T) {
 	_, call := expectCall[*command.Settle](r)
 	call.answer(status(command.Done))
 	other.expectReply()
-	require.False(t, r.gateway.leases.mayHold(w.client.Holder(), claims[0]))
-	require.True(t, r.gateway.leases.mayHold(w.client.Holder(), claims[1]))
+	require.False(t, r.gateway.Leases.MayHold(w.client.Holder(), claims[0]))
+	require.True(t, r.gateway.Leases.MayHold(w.client.Holder(), claims[1]))
 }
 
 func TestADeadWorkerIsReportedPromptlyBehindACrowd(t *testing.T) {
 	const machines, slots = 2000, 64
 	for name, stir := range map[string]func(r *rig, crowd []*worker) (token uint64){
 		"that a new leader must hear of": func(r *rig, _ []*worker) uint64 {
-			r.lead(9, 2*heartbeatEvery)
-			_, waiting := r.gateway.leases.unreported(r.shardOf(anyJob))
+			r.lead(9, 2*leases.HeartbeatEvery)
+			_, waiting := r.gateway.Leases.Unreported(r.shardOf(anyJob))
 			require.Greater(t, waiting, machines/4)
 			return 9
 		},
@@ -217,7 +219,7 @@ func TestAHangUpAfterAdviceToMoveIsReportedAsThatOnlyForAWhile(t *testing.T) {
 		elsewhere := encode("elsewhere", 1)
 		r.servers[r.shardOf(elsewhere)].Close()
 		w.send(wire.Request{Op: wire.OpRd, Pattern: elsewhere})
-		r.lead(7, unreachableAfter+2*moveEvery)
+		r.lead(7, kernel.UnreachableAfter+2*kernel.MoveEvery)
 		require.True(t, w.expectReply().Move)
 	}
 	for name, c := range map[string]struct {
@@ -231,7 +233,7 @@ func TestAHangUpAfterAdviceToMoveIsReportedAsThatOnlyForAWhile(t *testing.T) {
 		"it stays, and dies later": {func(r *rig, w *worker) {
 			unreachable(r, w)
 			w.cancel()
-			r.lead(7, leavesWithin+heartbeatEvery)
+			r.lead(7, kernel.LeavesWithin+leases.HeartbeatEvery)
 		}, command.ConnectionClosed},
 		"it follows the balancer": {func(r *rig, w *worker) {
 			balancer := r.gateway.NewBalancer()

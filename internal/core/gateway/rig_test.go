@@ -9,6 +9,10 @@ import (
 
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/gateway/gatewaytest"
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
+	"github.com/shardline/shardline/internal/core/gateway/memory"
+	"github.com/shardline/shardline/internal/core/gateway/reads"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/threshold"
@@ -21,14 +25,14 @@ import (
 // rig is one gateway whose shards' leaders are played by a test. Each step of a script sends requests
 // or answers calls, and names the calls and replies that must follow at the end of that turn.
 type rig struct {
-	lone
+	gatewaytest.Lone
 	t         testing.TB
 	now       time.Duration
 	view      *topology.View
 	placement tuple.Placement
 	links     *link.Links
 	servers   []*link.Server
-	gateway   *Whole
+	gateway   *Gateway
 	// calls have reached a leader and have not been expected yet.
 	calls []*leaderCall
 	// leaderChecks are kept apart, and answered only by the tests that care.
@@ -49,7 +53,7 @@ func newRig(t testing.TB, clusterVersion uint32) *rig {
 	}
 	r := &rig{t: t, now: time.Hour, placement: tuple.Placement{Space: 1, Shards: 64}}
 	r.view = topology.NewView(&catalog.State{Shards: 64, Spaces: []catalog.Space{{ID: 1, Name: "default"}}, ClusterVersion: clusterVersion})
-	r.links = link.New(r, rigRouter{loneRouter{}, r})
+	r.links = link.New(r, rigRouter{gatewaytest.LoneRouter{}, r})
 	r.gateway = New(r, r.links, r, 0)
 	for shard := range r.placement.Shards {
 		r.servers = append(r.servers, r.links.OpenServer(shard, rigLeader{r, shard}))
@@ -75,7 +79,7 @@ func (r *rig) Admin(command string, _ []byte, done func([]byte, error)) {
 }
 
 type rigRouter struct {
-	loneRouter
+	gatewaytest.LoneRouter
 	rig *rig
 }
 
@@ -163,7 +167,7 @@ func (r *rig) shardOf(encoded []byte) uint32 {
 // worker is a client with one slot.
 type worker struct {
 	rig     *rig
-	client  *Client
+	client  *kernel.Client
 	last    wire.Request
 	replies []wire.Reply
 }
@@ -182,7 +186,7 @@ func (r *rig) connectFrom(machine string, id uint64) *worker {
 }
 
 // relocator returns a function that has a balancer ask so many of the clients to move. They must all be on one machine.
-func relocator(b *Balancer) func(clients int) {
+func relocator(b *kernel.Balancer) func(clients int) {
 	var crowds []topology.Crowd
 	for crowds == nil {
 		b.Tick(func(census topology.Census) { crowds = append([]topology.Crowd{}, census.Crowds...) })
@@ -193,9 +197,13 @@ func relocator(b *Balancer) func(clients int) {
 }
 
 // loneGateway is for tests that only check requests.
-func loneGateway() *Whole { return New(lone{}, link.New(lone{}, loneRouter{}), nil, 0) }
+func loneGateway() *Gateway {
+	return New(gatewaytest.Lone{}, link.New(gatewaytest.Lone{}, gatewaytest.LoneRouter{}), nil, 0)
+}
 
-func preparerIn(view *topology.View) *preparer { return newPreparer(&loneGateway().wiring, view) }
+func preparerIn(view *topology.View) *kernel.Preparer {
+	return kernel.NewPreparer(&loneGateway().wiring, view)
+}
 
 func (w *worker) Reply(_ *wire.Request, reply *wire.Reply) { w.replies = append(w.replies, *reply) }
 
@@ -256,13 +264,13 @@ func (r *rig) keepCopy(pattern, match []byte) {
 		_, call := expectCall[*command.Read](r)
 		call.answer(found(match, 1))
 		w.expectReply()
-		r.pass(steadyAfter)
+		r.pass(reads.SteadyAfter)
 	}
 }
 
-func (r *rig) waitingMemory() account {
-	requests, _ := r.gateway.accounts()
+func (r *rig) waitingMemory() memory.Account {
+	requests, _ := r.gateway.Accounts()
 	return requests
 }
 
-var encode = encodeValues
+var encode = gatewaytest.Encode

@@ -5,12 +5,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 func TestANodeWithFarTooManyClientsPassesNewOnesOnForAWhile(t *testing.T) {
 	r := newRig(t, wire.LatestVersion)
-	for i := range rushMoves {
+	for i := range kernel.RushMoves {
 		r.connectFrom("machine", uint64(i+1))
 	}
 	order := relocator(r.gateway.NewBalancer())
@@ -22,15 +23,15 @@ func TestANodeWithFarTooManyClientsPassesNewOnesOnForAWhile(t *testing.T) {
 	}
 	booting := wire.Hello{Machine: "new"}
 
-	order(rushMoves - 1)
+	order(kernel.RushMoves - 1)
 	require.False(t, greet(booting).Redirect)
 
-	order(rushMoves)
+	order(kernel.RushMoves)
 	require.True(t, greet(booting).Redirect)
 	require.Equal(t, "other:7400", greet(booting).Addrs[0])
 	require.False(t, greet(wire.Hello{Machine: "old", ClusterVersion: wire.LatestVersion}).Redirect)
 	require.False(t, greet(wire.Hello{}).Redirect, "it follows no advice")
 
-	r.now += rushLength
+	r.now += kernel.RushLength
 	require.False(t, greet(booting).Redirect)
 }

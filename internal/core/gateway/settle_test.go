@@ -8,6 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/gateway/finish"
+	"github.com/shardline/shardline/internal/core/gateway/gatewaytest"
+	"github.com/shardline/shardline/internal/core/gateway/reads"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -29,7 +32,7 @@ func settleScores(r *rig, updates ...wire.Update) wire.Request {
 }
 
 func sentUpdates(t *testing.T, c *command.Settle) (updates []wire.Update) {
-	for _, parcel := range allParcels(t, c) {
+	for _, parcel := range gatewaytest.AllParcels(t, c) {
 		updates = append(updates, parcel.Updates...)
 	}
 	return updates
@@ -60,7 +63,7 @@ func TestAFinishGoesOnWholeIfThePrecheckIsSlow(t *testing.T) {
 	r := newRig(t, wire.LatestVersion)
 	r.connect(1).send(settleScores(r, keepBest(1)))
 	expectCall[*command.Read](r)
-	r.pass(readTimeout)
+	r.pass(reads.ReadTimeout)
 	settle, _ := expectCall[*command.Settle](r)
 	require.Equal(t, []wire.Update{keepBest(1)}, sentUpdates(t, settle))
 }
@@ -95,7 +98,7 @@ func TestGroupsAreRefusedOneByOne(t *testing.T) {
 	require.Equal(t, []string{"invalid", "claim_lost", "invalid"}, codes)
 	require.Equal(t, []uint32{3}, reply.ParkedGroups)
 	for secret, held := range []bool{true, true, true, true, false, false} {
-		isHeld := r.gateway.leases.mayHold(w.client.Holder(), wire.ClaimID{Shard: shard, Secret: uint64(secret)})
+		isHeld := r.gateway.Leases.MayHold(w.client.Holder(), wire.ClaimID{Shard: shard, Secret: uint64(secret)})
 		require.Equal(t, held, isHeld, "the hold of claim %d", secret)
 	}
 }
@@ -150,7 +153,7 @@ func TestSmallSettlesShareACommandAndKeepTheirOwnRefusals(t *testing.T) {
 func TestUnhurriedSettlesWaitForEachOtherOnlyAtABusyGateway(t *testing.T) {
 	r := newRig(t, wire.LatestVersion)
 	var secret uint64
-	finish := func(lingers bool) {
+	send := func(lingers bool) {
 		secret++
 		r.connect(secret).send(wire.Request{Op: wire.OpFinish, Claim: &wire.ClaimID{Shard: r.shardOf(anyJob), Secret: secret}, Linger: lingers})
 	}
@@ -159,16 +162,16 @@ func TestUnhurriedSettlesWaitForEachOtherOnlyAtABusyGateway(t *testing.T) {
 		require.Equal(t, claims, settle.Claims)
 		call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done}, Others: slices.Repeat([]command.Outcome{{Status: command.Done}}, len(claims)-1)})
 	}
-	for range lingerFrom {
-		finish(true)
+	for range finish.LingerFrom {
+		send(true)
 		expect(secret)
 	}
 	r.pass(env.TickInterval)
 	for range 2 {
-		finish(true)
+		send(true)
 		r.expectNoCall()
 	}
-	finish(false)
+	send(false)
 	expect(secret)
 	r.pass(env.TickInterval)
 	expect(secret-2, secret-1)

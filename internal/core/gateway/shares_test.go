@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -16,7 +17,7 @@ func floodWithScans(r *rig) (underWay []*leaderCall) {
 	for slot := range uint32(100) {
 		greedy.send(wire.Request{Op: wire.OpScan, Slot: slot, Pattern: encode("greedy", tuple.Int)})
 	}
-	for range mostUnderWay[largePage] {
+	for range kernel.MostUnderWay[kernel.LargePage] {
 		_, call := expectCall[*command.Scan](r)
 		underWay = append(underWay, call)
 	}
@@ -53,8 +54,8 @@ func TestOtherKindsDoNotWaitForLargePages(t *testing.T) {
 func TestSlowRequestsGiveUpTheirPlaces(t *testing.T) {
 	r := newRig(t, wire.LatestVersion)
 	floodWithScans(r)
-	r.pass(slowRequest * 3 / 2)
-	require.Len(t, r.calls, mostUnderWay[largePage])
+	r.pass(kernel.SlowRequest * 3 / 2)
+	require.Len(t, r.calls, kernel.MostUnderWay[kernel.LargePage])
 }
 
 func TestAWaitingCancelIsLoggedAfterItsClientHasGone(t *testing.T) {
@@ -70,9 +71,9 @@ func TestAWaitingCancelIsLoggedAfterItsClientHasGone(t *testing.T) {
 func TestACountOfManyShardsTakesOnePlace(t *testing.T) {
 	r := newRig(t, wire.LatestVersion)
 	w := r.connect(1)
-	for slot := range uint32(mostUnderWay[search] + 1) {
+	for slot := range uint32(kernel.MostUnderWay[kernel.Search] + 1) {
 		w.send(wire.Request{Op: wire.OpCount, Slot: slot, Pattern: encode(tuple.Int, "parameter")})
 	}
 	r.endTurn()
-	require.Len(t, r.calls, mostUnderWay[search]*int(r.placement.Shards))
+	require.Len(t, r.calls, kernel.MostUnderWay[kernel.Search]*int(r.placement.Shards))
 }

@@ -14,7 +14,7 @@ import (
 
 func TestAWriteWithAFarStampIsNotRun(t *testing.T) {
 	r := newRig(t, wire.LatestVersion)
-	w, far := r.connect(1), r.gateway.latestStamp()+1
+	w, far := r.connect(1), r.gateway.LatestStamp()+1
 	w.send(wire.Request{Op: wire.OpOut, Tuples: encode("job", 1), Stamp: far})
 	r.endTurn()
 	for _, call := range r.leaderChecks {
@@ -30,7 +30,7 @@ func TestAWriteWithAFarStampIsNotRun(t *testing.T) {
 
 func TestAFarStampRunsOnceALeadersClockExplainsIt(t *testing.T) {
 	r := newRig(t, wire.LatestVersion)
-	w, far := r.connect(1), 2*r.gateway.latestStamp()
+	w, far := r.connect(1), 2*r.gateway.LatestStamp()
 	w.send(wire.Request{Op: wire.OpOut, Tuples: encode("job", 1), Stamp: far})
 	r.expectNoCall()
 	r.leaderChecks[0].answer(status(command.Done))
@@ -44,7 +44,7 @@ func TestAFarStampRunsOnceALeadersClockExplainsIt(t *testing.T) {
 	r.expectNoCall()
 	call.answer(status(command.Done))
 	require.Empty(t, w.expectReply().Code)
-	require.Zero(t, r.waitingMemory().used)
+	require.Zero(t, r.waitingMemory().Used)
 }
 
 func TestAWaitingOpenTakeKeepsARecordOfItsNextAttempt(t *testing.T) {
@@ -72,6 +72,6 @@ func TestACrowdedClientsOutWithAFarStampIsRefused(t *testing.T) {
 	})
 	require.Positive(t, w.refusals())
 	w.replies = nil
-	w.send(wire.Request{Op: wire.OpOut, Tuples: encode("job", 1), Stamp: r.gateway.latestStamp() + 1})
+	w.send(wire.Request{Op: wire.OpOut, Tuples: encode("job", 1), Stamp: r.gateway.LatestStamp() + 1})
 	require.EqualValues(t, errcode.OutcomeUnknown, w.replies[0].Code)
 }

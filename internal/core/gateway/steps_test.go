@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/bulk"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -12,7 +13,7 @@ import (
 )
 
 func stepAt(places ...command.Place) wire.Request {
-	cursor := wire.Append([]byte{progressMark}, &command.Progress{Places: places})
+	cursor := wire.Append([]byte{bulk.ProgressMark}, &command.Progress{Places: places})
 	return wire.Request{Op: wire.OpMove, Pattern: anyJob, ToPriority: new(uint8(1)), Max: 10, Walk: true, Cursor: cursor}
 }
 

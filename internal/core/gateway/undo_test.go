@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -18,7 +19,7 @@ func TestAnUndoGoesToTheShardOfTheLastAttemptWithNoAcknowledgementBeforeIt(t *te
 	w, request := r.connect(1), wire.Request{Op: wire.OpIn, Pattern: encode(tuple.Bytes), Stamp: 5, Attempt: &wire.Attempt{Number: 2, Shard: 9}}
 	w.send(request)
 	take, call := expectCall[*command.Take](r)
-	call.answer(found(encode(bytes.Repeat([]byte{1}, largeHaulBytes)), 0))
+	call.answer(found(encode(bytes.Repeat([]byte{1}, kernel.LargeHaulBytes)), 0))
 	w.expectReply()
 
 	request.Op, request.Kept = wire.OpUndo, 3

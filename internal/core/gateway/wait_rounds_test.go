@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -51,8 +52,8 @@ func (r *rig) hop(serve func(*leaderCall)) {
 
 // Only a new watch waits for the moves that have been announced.
 func TestAWaitReliesOnNoWatchThatIsOlderThanItself(t *testing.T) {
-	defer func(usual int) { fanWidth = usual }(fanWidth)
-	fanWidth *= 2 // A wait also watches for loads.
+	defer func(usual int) { kernel.FanWidth = usual }(kernel.FanWidth)
+	kernel.FanWidth *= 2 // A wait also watches for loads.
 	r, shards := newRig(t, wire.LatestVersion), &watchedShards{}
 	early, late := r.connect(1), r.connect(2)
 	early.send(wire.Request{Op: wire.OpWait, Pattern: encode(tuple.Int)})
@@ -64,8 +65,8 @@ func TestAWaitReliesOnNoWatchThatIsOlderThanItself(t *testing.T) {
 }
 
 func TestAWaitDoesNotJoinARoundTwoThatHasBegun(t *testing.T) {
-	defer func(usual int) { fanWidth = usual }(fanWidth)
-	fanWidth *= 2 // A wait also watches for loads.
+	defer func(usual int) { kernel.FanWidth = usual }(kernel.FanWidth)
+	kernel.FanWidth *= 2 // A wait also watches for loads.
 	r, shards := newRig(t, wire.LatestVersion), &watchedShards{matchAt: noShard}
 	early, late := r.connect(1), r.connect(2)
 	early.send(wire.Request{Op: wire.OpWait, Pattern: encode(tuple.Int)})

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/memory"
+	"github.com/shardline/shardline/internal/core/gateway/watch"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -54,7 +56,7 @@ func TestReadersShareOneCallThatWaits(t *testing.T) {
 	for _, w := range readers {
 		w.cancel()
 	}
-	r.pass(2 * pullLinger)
+	r.pass(2 * watch.PullLinger)
 	require.True(t, pull.withdrawn)
 	require.Zero(t, r.gateway.wiring.watch.Bytes())
 }
@@ -73,7 +75,7 @@ func TestANewWatchSharesNoEarlierAnswer(t *testing.T) {
 
 func TestWatchesThatFillTheirMemoryAreRefused(t *testing.T) {
 	r := newRig(t, wire.LatestVersion)
-	r.gateway.memory = pullShare
+	r.gateway.Memory = watch.PullShare
 	first := r.beginWatch(watchOfHits, 1, 1)
 	expectCall[*command.Follow](r)
 	other := wire.Request{Op: wire.OpWatch, Pattern: encode("hit", 1)}
@@ -84,7 +86,7 @@ func TestWatchesThatFillTheirMemoryAreRefused(t *testing.T) {
 
 func TestAClientWhoseWatchesFillTheirMemoryGetsNoOtherRefused(t *testing.T) {
 	r := newRig(t, wire.LatestVersion)
-	r.gateway.memory = pullShare * 8 * shardBytesHeld
+	r.gateway.Memory = watch.PullShare * 8 * memory.ShardBytesHeld
 	heavy := r.connect(1)
 	for slot := range 9 {
 		heavy.send(wire.Request{Op: wire.OpWatch, Slot: uint32(slot), Pattern: encode("hit", slot)})

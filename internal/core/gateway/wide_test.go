@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
@@ -278,7 +279,7 @@ func TestAWalkVisitsEachPartOnceWhileTheSpanChanges(t *testing.T) {
 func TestTheCursorOfAnotherShardIsRefusedForANarrowBag(t *testing.T) {
 	r := newSpanRig(t)
 	w := r.connect(1)
-	w.send(wire.Request{Op: wire.OpScan, Pattern: anyJob, Cursor: clientCursor(r.part(1), nil)})
+	w.send(wire.Request{Op: wire.OpScan, Pattern: anyJob, Cursor: kernel.ClientCursor(r.part(1), nil)})
 	require.Empty(t, r.play(nil)[command.KindScan])
 	require.Equal(t, string(command.ErrCursor.Code), w.expectReply().Code)
 }
@@ -344,7 +345,7 @@ func TestATakeWithLittlePatienceStillGetsAMatchThatIsOnAPart(t *testing.T) {
 			require.NotNil(t, w.expectReply().Offer)
 		} else {
 			r.play(nil)
-			require.Equal(t, timedOut, w.expectReply().Message)
+			require.Equal(t, kernel.TimedOut, w.expectReply().Message)
 		}
 	}
 }

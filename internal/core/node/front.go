@@ -16,7 +16,7 @@ import (
 // them. So the two can take their turns at the same time.
 type front struct {
 	links    *link.Links
-	gateway  *gateway.Whole
+	gateway  *gateway.Gateway
 	balancer *gateway.Balancer
 	// cluster belongs to the back. Only View and Unheard may be used from here.
 	cluster *cluster.Cluster

@@ -116,7 +116,7 @@ func (n *Node) Close() error { return n.back.Close() }
 func (n *Node) Cluster() *cluster.Cluster { return n.back.Cluster }
 
 // Gateway is where clients connect.
-func (n *Node) Gateway() *gateway.Whole { return n.front.gateway }
+func (n *Node) Gateway() *gateway.Gateway { return n.front.gateway }
 
 // WatchEntries sets leader.Host.OnApplied.
 func (n *Node) WatchEntries(watch func(shard uint32, index uint64, m *machine.Machine)) {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/core/gateway"
+	"github.com/shardline/shardline/internal/core/gateway/put"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -65,7 +65,7 @@ func (f *fanIn) write(t *world.Task, count int) bool {
 		if len(members) > 0 {
 			signature = tuple.AppendSignature(nil, tuple.Fields(members, nil))
 		}
-		request.Attempt = gateway.GroupHint(uint32(f.Rand.IntN(f.shape.shards)), signature) // A hint may be of any age.
+		request.Attempt = put.GroupHint(uint32(f.Rand.IntN(f.shape.shards)), signature) // A hint may be of any age.
 	}
 	reply := f.c.insist(t, request)
 	if reply.Code != "" && reply.Code != string(errcode.Version) {

@@ -1,4 +1,5 @@
-package gateway
+// Package bulk serves the moves, cancels and requeues of many tuples, which take several requests and a cursor.
+package bulk
 
 import (
 	"cmp"
@@ -6,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
@@ -21,8 +23,8 @@ import (
 // gateway, adds up the same parts. It answers only once all of them are final. models/steps.pml checks this.
 
 const (
-	// progressMark starts a cursor that holds a command.Progress. That of an older requeue starts with a zero.
-	progressMark = 0xff
+	// ProgressMark starts a cursor that holds a command.Progress. That of an older requeue starts with a zero.
+	ProgressMark = 0xff
 	// stepBytes bounds the tuples that one step takes, though each of its shards may take one.
 	stepBytes = 16 << 20
 	// progressBytes bounds the shards' cursors in a client's, each of which has a tuple's first field.
@@ -38,15 +40,15 @@ func goesInSteps(r *wire.Request, view *topology.View) bool {
 		return false
 	}
 	if len(r.Cursor) > 0 {
-		return r.Cursor[0] == progressMark || r.Op != wire.OpRequeue
+		return r.Cursor[0] == ProgressMark || r.Op != wire.OpRequeue
 	}
 	return view.ClusterVersion >= wire.Version6 && r.Attempt == nil
 }
 
-// bulkOperationFor returns the operation of a move, cancel or requeue of many tuples, and nil for any other request.
-func bulkOperationFor(r *wire.Request, view *topology.View) operation {
+// OperationFor returns the operation of a move, cancel or requeue of many tuples, and nil for any other request.
+func OperationFor(r *wire.Request, view *topology.View) kernel.Operation {
 	switch inSteps := goesInSteps(r, view); {
-	case inSteps && recallsMove(r):
+	case inSteps && kernel.RecallsMove(r):
 		return nil
 	case inSteps && len(r.Cursor) == 0:
 		return new(scouting)
@@ -60,22 +62,22 @@ func bulkOperationFor(r *wire.Request, view *topology.View) operation {
 }
 
 // stepFrom returns the request's command for one shard.
-func (r *Request) stepFrom(place command.Place) command.Step {
-	take := r.takeCommand()
-	if take.Area = r.areaAt(place); r.Op == wire.OpInp {
+func stepFrom(r *kernel.Request, place command.Place) command.Step {
+	take := r.TakeCommand()
+	if take.Area = areaAt(r, place); r.Op == wire.OpInp {
 		take.Move = command.Discard()
 	}
 	return command.Step{Ship: command.Ship{Take: *take, StopsAtLoads: r.StopAtLoads}, From: place}
 }
 
-func (r *Request) areaAt(place command.Place) wire.Area {
+func areaAt(r *kernel.Request, place command.Place) wire.Area {
 	if r.Op == wire.OpInp && !place.IsDelayed {
 		return wire.Waiting
 	}
-	return r.takenArea()
+	return r.TakenArea()
 }
 
-func (r *Request) firstPlace(shard uint32) command.Place {
+func firstPlace(r *kernel.Request, shard uint32) command.Place {
 	return command.Place{Shard: shard, IsDelayed: r.Op == wire.OpInp}
 }
 
@@ -113,7 +115,7 @@ func (p *progress) reply() *wire.Reply {
 		}
 		bytes += len(places[i].Cursor)
 	}
-	return &wire.Reply{Count: p.count, Cursor: wire.Append([]byte{progressMark}, &command.Progress{Places: places})}
+	return &wire.Reply{Count: p.count, Cursor: wire.Append([]byte{ProgressMark}, &command.Progress{Places: places})}
 }
 
 // duePlaces returns those that the next step goes on from. Silent shards come last, so that they hold up no other.
@@ -131,36 +133,36 @@ func duePlaces(places []command.Place) []command.Place {
 
 // scouting is the first request, which finds the shards that have matches.
 type scouting struct {
-	readOnly
+	kernel.ReadOnly
 	// progress has a silent place for each shard that has been asked and has yet to answer.
 	progress progress
-	shards   sweep
+	shards   kernel.Sweep
 }
 
-func (o *scouting) start() {
+func (o *scouting) Start() {
 	if o.Cancel {
-		o.cancel()
+		o.OnCancel()
 		return
 	}
 	o.progress.places = map[uint32]command.Place{}
-	o.shards = sweep{request: &o.Request, span: o.knownSpan(), isSmall: true, done: func() { o.reply(o.progress.reply()) }}
-	o.shards.ask = func(shard uint32) {
+	o.shards = kernel.Sweep{Request: &o.Request, Span: o.KnownSpan(), IsSmall: true, Done: func() { o.Reply(o.progress.reply()) }}
+	o.shards.Ask = func(shard uint32) {
 		o.ask(shard, func(a *command.Answer) {
-			o.shards.hear(shard, a)
-			o.shards.advance()
+			o.shards.Hear(shard, a)
+			o.shards.Advance()
 		})
 	}
-	o.shards.start()
-	o.after(scoutPoll, o.passOverSilent)
+	o.shards.Start()
+	o.Later(scoutPoll, o.passOverSilent)
 }
 
 func (o *scouting) ask(shard uint32, next link.Handler) {
-	place := o.firstPlace(shard)
+	place := firstPlace(&o.Request, shard)
 	place.IsSilent = true
 	o.progress.places[shard] = place
-	o.call(shard, &command.Scout{Step: o.stepFrom(place)}, func(a *command.Answer) {
+	o.Call(shard, &command.Scout{Step: stepFrom(&o.Request, place)}, func(a *command.Answer) {
 		if a.Outcome.Status != command.Done {
-			o.conclude(shard, &a.Outcome)
+			o.Conclude(shard, &a.Outcome)
 			return
 		}
 		o.progress.hear(shard, a)
@@ -171,41 +173,41 @@ func (o *scouting) ask(shard uint32, next link.Handler) {
 // passOverSilent lets the steps begin while some shards are down. A silent home may know of further parts, so
 // it first asks all the shards where those could be.
 func (o *scouting) passOverSilent() {
-	isStuck := o.gateway.links.IsStuck
+	isStuck := o.Gateway.Links.IsStuck
 	awaitsOnlySilent := func() bool {
-		return o.calledAny(isStuck) && !o.calledAny(func(shard uint32) bool { return !isStuck(shard) })
+		return o.CalledAny(isStuck) && !o.CalledAny(func(shard uint32) bool { return !isStuck(shard) })
 	}
 	if awaitsOnlySilent() {
-		for shard := range o.placement.Shards {
-			if _, isAsked := o.progress.places[shard]; !isAsked && (o.span.Has(shard) || len(o.span.Homes()) > 0) {
+		for shard := range o.Placement.Shards {
+			if _, isAsked := o.progress.places[shard]; !isAsked && (o.Span.Has(shard) || len(o.Span.Homes()) > 0) {
 				o.ask(shard, func(*command.Answer) {})
 			}
 		}
 	}
 	isLive := func(p command.Place) bool { return !p.IsSilent }
 	if awaitsOnlySilent() && slices.ContainsFunc(duePlaces(o.progress.unfinished()), isLive) {
-		o.reply(o.progress.reply())
+		o.Reply(o.progress.reply())
 	} else {
-		o.after(scoutPoll, o.passOverSilent)
+		o.Later(scoutPoll, o.passOverSilent)
 	}
 }
 
 // step is a later request, which takes a batch on each shard that is due.
 type step struct {
-	Request
+	kernel.Request
 	progress progress
 	// pending has the shards whose parts are not known yet.
 	pending map[uint32]bool
 	// failures has the parts that were cancelled or refused, and so changed nothing.
 	failures map[uint32]command.Outcome
-	fan      *fanOut
+	fan      *kernel.FanOut
 }
 
 var errStepCursor = errcode.New(errcode.Invalid, "the cursor does not come from an earlier reply to this operation")
 
-func (o *step) check(*preparer) error {
+func (o *step) Validate(*kernel.Preparer) error {
 	var cursor command.Progress
-	if _, err := cursor.UnmarshalMsg(o.Cursor[1:]); err != nil || o.Cursor[0] != progressMark || len(cursor.Places) == 0 {
+	if _, err := cursor.UnmarshalMsg(o.Cursor[1:]); err != nil || o.Cursor[0] != ProgressMark || len(cursor.Places) == 0 {
 		return errStepCursor
 	}
 	o.progress.places, o.pending, o.failures = map[uint32]command.Place{}, map[uint32]bool{}, map[uint32]command.Outcome{}
@@ -223,34 +225,34 @@ func (o *step) check(*preparer) error {
 }
 
 func (o *step) mayReach(place command.Place) bool {
-	if place.Shard >= o.placement.Shards || place.IsDone || place.IsDelayed && o.Op != wire.OpInp {
+	if place.Shard >= o.Placement.Shards || place.IsDone || place.IsDelayed && o.Op != wire.OpInp {
 		return false
 	}
 	if len(place.Cursor) == 0 {
 		return true
 	}
 	at, ok := command.ReadCursor(place.Cursor)
-	area := o.areaAt(place)
-	return ok && at.Area.Whole() == area.Whole() && !area.Excludes(at.Area.Priority()) && o.pattern.Admits(at.Signature)
+	area := areaAt(&o.Request, place)
+	return ok && at.Area.Whole() == area.Whole() && !area.Excludes(at.Area.Priority()) && o.Parsed.Admits(at.Signature)
 }
 
-// start may have to wait for news of the cluster version, since another node can have made the cursor.
-func (o *step) start() {
+// Start may have to wait for news of the cluster version, since another node can have made the cursor.
+func (o *step) Start() {
 	switch {
 	case o.Cancel:
-		o.cancel()
-	case o.gateway.clusterVersion() < wire.Version6:
-		o.after(scoutPoll, func() {
+		o.OnCancel()
+	case o.Gateway.ClusterVersion() < wire.Version6:
+		o.Later(scoutPoll, func() {
 			if !o.Cancel {
-				o.start()
+				o.Start()
 			}
 		})
 	default:
 		shards := slices.Sorted(maps.Keys(o.pending))
 		count := uint32(len(shards))
-		o.fan = o.gateway.fanOutWide(len(o.Pattern), len(shards), func(i int) {
-			asked := o.stepFrom(o.progress.places[shards[i]])
-			asked.Request, asked.Max, asked.Bytes = partOf(o.identity()), max(o.Max, 1)/count, min(stepBytes/count, limits.BatchBytes)
+		o.fan = o.Gateway.FanOutWide(len(o.Pattern), len(shards), func(i int) {
+			asked := stepFrom(&o.Request, o.progress.places[shards[i]])
+			asked.Request, asked.Max, asked.Bytes = partOf(o.Identity()), max(o.Max, 1)/count, min(stepBytes/count, limits.BatchBytes)
 			o.ask(shards[i], &asked)
 		})
 	}
@@ -262,21 +264,21 @@ func partOf(r command.Request) command.Request {
 	return r
 }
 
-func (o *step) leave() {
+func (o *step) Leave() {
 	if o.fan != nil {
 		o.fan.Stop()
 	}
 }
 
-// cancel is logged on every shard whose part is not known.
-func (o *step) cancel() {
-	if o.isUnsent() {
-		o.timeOut()
+// OnCancel is logged on every shard whose part is not known.
+func (o *step) OnCancel() {
+	if o.IsUnsent() {
+		o.TimeOut()
 		return
 	}
-	o.leave()
-	o.withdrawCalls()
-	o.closeParts(&command.Close{Request: partOf(o.identity()), Ending: command.Cancelled})
+	o.Leave()
+	o.WithdrawCalls()
+	o.closeParts(&command.Close{Request: partOf(o.Identity()), Ending: command.Cancelled})
 }
 
 func (o *step) closeParts(ending *command.Close) {
@@ -286,7 +288,7 @@ func (o *step) closeParts(ending *command.Close) {
 }
 
 func (o *step) ask(shard uint32, c command.Command) {
-	o.callWrite(shard, c, func(a *command.Answer) {
+	o.CallWrite(shard, c, func(a *command.Answer) {
 		switch a.Outcome.Status {
 		case command.Done, command.None, command.Missed:
 			o.progress.hear(shard, a)
@@ -308,11 +310,11 @@ func (o *step) sumUp() {
 	for _, shard := range failed {
 		switch failure := o.failures[shard]; {
 		case failure.Code == string(errcode.OutcomeUnknown):
-			o.conclude(shard, &failure)
+			o.Conclude(shard, &failure)
 			return
 		case o.progress.count == 0:
 		case failure.Code == string(errcode.IDMismatch):
-			o.fail(errcode.New(errcode.OutcomeUnknown, "only some shards made this step: %s", failure.Message))
+			o.Fail(errcode.New(errcode.OutcomeUnknown, "only some shards made this step: %s", failure.Message))
 			return
 		case o.Name != "" && failure.LeavesNameOpen():
 			o.pending[shard] = true
@@ -321,10 +323,10 @@ func (o *step) sumUp() {
 	}
 	switch {
 	case len(o.pending) > 0:
-		o.closeParts(&command.Close{Request: partOf(o.namedIdentity()), Ending: command.Missed})
+		o.closeParts(&command.Close{Request: partOf(o.NamedIdentity()), Ending: command.Missed})
 	case len(failed) > 0 && o.progress.count == 0:
-		o.conclude(failed[0], new(o.failures[failed[0]]))
+		o.Conclude(failed[0], new(o.failures[failed[0]]))
 	default:
-		o.reply(o.progress.reply())
+		o.Reply(o.progress.reply())
 	}
 }

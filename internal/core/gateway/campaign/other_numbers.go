@@ -1,9 +1,11 @@
-package gateway
+package campaign
 
 import (
 	"bytes"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
+	"github.com/shardline/shardline/internal/core/gateway/routing"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/mismatch"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -24,35 +26,35 @@ const searchedPage = 64
 func (o *wait) findOtherNumbers(done func(job []byte)) {
 	s := &numberSearch{o, done}
 	if patience := time.Duration(o.Judging.SearchMillis) * time.Millisecond; patience > 0 {
-		o.after(patience, func() { s.finish(nil) })
+		o.Later(patience, func() { s.finish(nil) })
 	}
 	all := newJoin(func() { s.finish(nil) })
 	values, _, _ := tuple.Decode(o.Pattern) // it has been checked
 	for _, loose := range mismatch.NumberPatterns(values) {
 		encoded, _ := tuple.Append(nil, loose...)
-		to, err := newRoute(encoded, &o.placement)
+		to, err := routing.NewRoute(encoded, &o.Placement)
 		if err != nil { // The other kind of number has made it larger than any tuple.
 			continue
 		}
 		all.add()
-		shards := &sweep{request: &o.Request, span: o.gateway.spans.Current(to.span), isSmall: true, done: all.end}
-		shards.ask = func(shard uint32) {
+		shards := &kernel.Sweep{Request: &o.Request, Span: o.Gateway.Spans.Current(to.Span), IsSmall: true, Done: all.end}
+		shards.Ask = func(shard uint32) {
 			s.scan(shards, shard, command.Query{Space: o.Space, Area: wire.Delayed, Pattern: encoded}, nil)
 		}
-		shards.start()
+		shards.Start()
 	}
 	all.end()
 }
 
 // scan reads a shard's delayed matches and then its waiting ones, since a tuple passes through them in that order.
-func (s *numberSearch) scan(shards *sweep, shard uint32, query command.Query, cursor []byte) {
+func (s *numberSearch) scan(shards *kernel.Sweep, shard uint32, query command.Query, cursor []byte) {
 	if s.done == nil {
 		return
 	}
 	s.ask(shard, &command.Scan{Query: query, Cursor: cursor, Max: searchedPage}, func(a *command.Answer) {
 		for rest := a.Outcome.Rows(); len(rest) > 0; {
 			var job []byte
-			if job, rest = tuple.Cut(rest); mismatch.DiffersByNumberType(s.pattern, job) {
+			if job, rest = tuple.Cut(rest); mismatch.DiffersByNumberType(s.Parsed, job) {
 				s.finish(bytes.Clone(job))
 				return
 			}
@@ -64,8 +66,8 @@ func (s *numberSearch) scan(shards *sweep, shard uint32, query command.Query, cu
 			query.Area = wire.Waiting
 			s.scan(shards, shard, query, nil)
 		default:
-			shards.hear(shard, a)
-			shards.advance()
+			shards.Hear(shard, a)
+			shards.Advance()
 		}
 	})
 }

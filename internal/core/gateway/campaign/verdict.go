@@ -1,4 +1,4 @@
-package gateway
+package campaign
 
 import (
 	"fmt"
@@ -6,6 +6,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
+	"github.com/shardline/shardline/internal/core/gateway/probes"
+	"github.com/shardline/shardline/internal/core/gateway/routing"
 	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -37,7 +40,7 @@ type verdict struct {
 }
 
 type judgedStage struct {
-	*route
+	*routing.Route
 	// isNamed is set for the request's own stages, as opposed to those that workers have named.
 	isNamed bool
 	past    uint8
@@ -46,8 +49,8 @@ type judgedStage struct {
 	parked      uint64
 }
 
-func (o *verdict) check(p *preparer) error {
-	if err := o.wait.check(p); err != nil {
+func (o *verdict) Validate(p *kernel.Preparer) error {
+	if err := o.wait.Validate(p); err != nil {
 		return err
 	}
 	if o.Area != wire.Waiting {
@@ -55,8 +58,8 @@ func (o *verdict) check(p *preparer) error {
 	}
 	for _, pattern := range slices.Concat([][]byte{o.Pattern}, o.After) {
 		if o.stage(string(pattern)) == nil {
-			to, _ := p.routeOf(pattern, &o.placement) // the wait has checked it
-			o.stages = append(o.stages, &judgedStage{route: to, isNamed: true})
+			to, _ := p.RouteOf(pattern, &o.Placement) // the wait has checked it
+			o.stages = append(o.stages, &judgedStage{Route: to, isNamed: true})
 		}
 	}
 	if o.Judging.HasClaimed {
@@ -66,31 +69,31 @@ func (o *verdict) check(p *preparer) error {
 }
 
 func (o *verdict) stage(pattern string) *judgedStage {
-	if i := slices.IndexFunc(o.stages, func(s *judgedStage) bool { return s.text == pattern }); i >= 0 {
+	if i := slices.IndexFunc(o.stages, func(s *judgedStage) bool { return s.Text == pattern }); i >= 0 {
 		return o.stages[i]
 	}
 	return nil
 }
 
-func (o *verdict) start() {
+func (o *verdict) Start() {
 	if o.Judging.OnlySearches {
 		o.findOtherNumbers(o.pronounceLeft)
 		return
 	}
-	o.patientUntil = o.gateway.env.Now() + time.Duration(o.Judging.FirstJobMillis)*time.Millisecond
+	o.patientUntil = o.Gateway.Env.Now() + time.Duration(o.Judging.FirstJobMillis)*time.Millisecond
 	o.readMarks(o.awaitQuiet)
 }
 
 func (o *verdict) awaitQuiet() {
-	o.hasNews, o.isLastLook = false, o.gateway.env.Now() >= o.patientUntil
-	o.room.prober.probeFor(&o.seat, o.scope, probeWork, func(outcome *command.Outcome) {
+	o.hasNews, o.isLastLook = false, o.Gateway.Env.Now() >= o.patientUntil
+	o.room.prober.Join(&o.seat, o.scope, probes.ForWork, func(outcome *command.Outcome) {
 		switch outcome.Status {
 		case command.None:
 			o.readMarks(o.examine)
 		case command.Done:
 			o.noteWork(func() { o.lookAgain(o.awaitQuiet) })
 		default:
-			o.conclude(0, outcome)
+			o.Conclude(0, outcome)
 		}
 	})
 }
@@ -98,22 +101,22 @@ func (o *verdict) awaitQuiet() {
 // noteWork takes the work that a probe has found as proof that its stage has begun. A stage that
 // is part of a bag gets a mark from that, since a wider pattern may take all its jobs.
 func (o *verdict) noteWork(next func()) {
-	area, found := o.seat.foundIn()
+	area, found := o.seat.FoundIn()
 	s := o.stage(found)
 	if s == nil || area != wire.Waiting || s.past == wire.PastSome {
 		next()
 		return
 	}
 	s.past = wire.PastSome
-	if !s.pattern.Selective() && s.pattern.Ranged == 0 || o.gateway.clusterVersion() < wire.Version6 {
+	if !s.Parsed.Selective() && s.Parsed.Ranged == 0 || o.Gateway.ClusterVersion() < wire.Version6 {
 		next()
 		return
 	}
-	o.ask(s.span.Home(), &command.NoteStage{Query: o.queryOf(s), HasBegun: true}, func(*command.Answer) { next() })
+	o.ask(s.Span.Home(), &command.NoteStage{Query: o.queryOf(s), HasBegun: true}, func(*command.Answer) { next() })
 }
 
 func (o *verdict) queryOf(s *judgedStage) command.Query {
-	return command.Query{Space: o.Space, Pattern: s.pattern.Encoded}
+	return command.Query{Space: o.Space, Pattern: s.Parsed.Encoded}
 }
 
 // readMarks reads those of every stage, and of the stages that they lead to.
@@ -126,12 +129,12 @@ func (o *verdict) readMarks(done func()) {
 }
 
 func (o *verdict) readMarksOf(s *judgedStage, all *join) {
-	where, wasScattered := s.span, s.isScattered
+	where, wasScattered := s.Span, s.isScattered
 	if wasScattered && s.past != wire.PastSome {
-		where = span.All(o.placement.Shards)
+		where = span.All(o.Placement.Shards)
 	}
 	var question command.Command = &command.AskStage{Query: o.queryOf(s)}
-	if o.gateway.clusterVersion() < wire.Version6 {
+	if o.Gateway.ClusterVersion() < wire.Version6 {
 		if s.past == wire.PastSome {
 			return
 		}
@@ -154,15 +157,15 @@ func (o *verdict) hearMarks(s *judgedStage, a *command.Answer, all *join) {
 	}
 	s.isScattered = s.isScattered || facts.HasShrunk
 	for _, pattern := range facts.After {
-		if o.ended || o.stage(string(pattern)) != nil {
+		if o.Ended() || o.stage(string(pattern)) != nil {
 			continue
 		}
 		if len(o.stages) > limits.StageLinks {
-			o.fail(errcode.New(errcode.TooLarge, "the campaign has more earlier stages than the limit of %d; wait for a narrower pattern", limits.StageLinks))
+			o.Fail(errcode.New(errcode.TooLarge, "the campaign has more earlier stages than the limit of %d; wait for a narrower pattern", limits.StageLinks))
 			return
 		}
-		to, _ := newRoute(pattern, &o.placement) // it was checked before it was recorded
-		earlier := &judgedStage{route: to}
+		to, _ := routing.NewRoute(pattern, &o.Placement) // it was checked before it was recorded
+		earlier := &judgedStage{Route: to}
 		o.stages, o.hasNews = append(o.stages, earlier), true
 		o.include(to)
 		o.readMarksOf(earlier, all)
@@ -196,7 +199,7 @@ func (o *verdict) examine() {
 	for _, s := range o.stages {
 		if s.parked = 0; o.lack()&wire.LacksParked == 0 {
 			both.add()
-			o.askEach(s.span, &command.Count{Query: o.queryOf(s)}, func(a *command.Answer) { o.hearCount(s, a) }, both.end)
+			o.askEach(s.Span, &command.Count{Query: o.queryOf(s)}, func(a *command.Answer) { o.hearCount(s, a) }, both.end)
 		}
 	}
 	both.end()
@@ -224,19 +227,19 @@ func (o *verdict) judge(left []byte) {
 	case o.hasNews:
 		o.lookAgain(o.awaitQuiet)
 	case !o.isLastLook && slices.ContainsFunc(o.stages, isUnbegun):
-		o.after(min(firstJobPoll, max(o.patientUntil-o.gateway.env.Now(), 0)), o.awaitQuiet)
+		o.Later(min(firstJobPoll, max(o.patientUntil-o.Gateway.Env.Now(), 0)), o.awaitQuiet)
 	case hasParked && !o.Judging.AllowParked: // Those of an earlier stage may be why a later one has had no job.
 		o.pronounce(wire.CampaignParked, "the campaign ended with parked jobs")
 	case len(empty) == 0:
 		o.pronounce(wire.CampaignDone, "")
-	case !o.Judging.ExpectsJobs && o.gateway.clusterVersion() < wire.Version6:
+	case !o.Judging.ExpectsJobs && o.Gateway.ClusterVersion() < wire.Version6:
 		o.pronounce(wire.CampaignDone, "") // So do the nodes of release 0.5, which refuse HTTP's allow_empty.
 	case unknown >= 0:
-		o.pronounce(wire.CampaignPastUnknown, "no job matches %.200s, and the cluster cannot tell whether one ever has", notation.Text(empty[unknown].pattern.Encoded))
+		o.pronounce(wire.CampaignPastUnknown, "no job matches %.200s, and the cluster cannot tell whether one ever has", notation.Text(empty[unknown].Parsed.Encoded))
 	case o.Judging.ExpectsJobs:
-		o.pronounce(wire.CampaignNoJobs, "the pattern %.200s has never had a job", notation.Text(empty[0].pattern.Encoded))
+		o.pronounce(wire.CampaignNoJobs, "the pattern %.200s has never had a job", notation.Text(empty[0].Parsed.Encoded))
 	case o.hasSeenOthers:
-		o.pronounce(wire.CampaignNoJobs, "the pattern %.200s has never had a job, while other tuples are waiting or claimed in its space", notation.Text(empty[0].pattern.Encoded))
+		o.pronounce(wire.CampaignNoJobs, "the pattern %.200s has never had a job, while other tuples are waiting or claimed in its space", notation.Text(empty[0].Parsed.Encoded))
 	default:
 		o.seekOpenJobs()
 	}
@@ -245,7 +248,7 @@ func (o *verdict) judge(left []byte) {
 // seekOpenJobs accepts a stage that has never had a job if its space has none that the caller may have meant.
 // Those that it finds may be the stage's first, so another probe follows.
 func (o *verdict) seekOpenJobs() {
-	o.askEach(span.All(o.placement.Shards), &command.FindOpenJobs{Space: o.Space}, func(a *command.Answer) {
+	o.askEach(span.All(o.Placement.Shards), &command.FindOpenJobs{Space: o.Space}, func(a *command.Answer) {
 		if a.Outcome.Status == command.Done && !o.hasSeenOthers {
 			o.hasSeenOthers = true
 			o.awaitQuiet()
@@ -271,33 +274,33 @@ func (o *verdict) pronounce(ending, format string, args ...any) {
 	var parked []string
 	for _, s := range o.stages {
 		if v.Parked += s.parked; s.parked > 0 && len(parked) <= limits.Stages {
-			parked = append(parked, fmt.Sprintf("%d of %.200s", s.parked, notation.Text(s.pattern.Encoded)))
+			parked = append(parked, fmt.Sprintf("%d of %.200s", s.parked, notation.Text(s.Parsed.Encoded)))
 		}
 	}
 	v.ParkedStages = strings.Join(parked, ", ")
 	if ending == wire.CampaignParked {
 		v.Message += ": " + v.ParkedStages
 	}
-	o.reply(&wire.Reply{Verdict: v})
+	o.Reply(&wire.Reply{Verdict: v})
 }
 
 // linkStage records the earlier stages of a worker's pattern, on each home of its bags.
 type linkStage struct{ wait }
 
-func (o *linkStage) start() {
-	if o.gateway.clusterVersion() < wire.Version6 {
-		o.fail(errcode.New(errcode.Version, "recording earlier stages needs release 0.6 on every node"))
+func (o *linkStage) Start() {
+	if o.Gateway.ClusterVersion() < wire.Version6 {
+		o.Fail(errcode.New(errcode.Version, "recording earlier stages needs release 0.6 on every node"))
 		return
 	}
 	note := &command.NoteStage{Query: command.Query{Space: o.Space, Pattern: o.Pattern}, After: o.After}
-	o.askEach(o.span.Fixed(), note, func(*command.Answer) {}, func() { o.reply(&wire.Reply{}) })
+	o.askEach(o.Span.Fixed(), note, func(*command.Answer) {}, func() { o.Reply(&wire.Reply{}) })
 }
 
 // ask calls hear with an answer, unless that is a refusal, which ends the request.
 func (o *wait) ask(shard uint32, c command.Command, hear func(*command.Answer)) {
-	o.call(shard, c, func(a *command.Answer) {
+	o.Call(shard, c, func(a *command.Answer) {
 		if a.Outcome.Status == command.Refused {
-			o.conclude(shard, &a.Outcome)
+			o.Conclude(shard, &a.Outcome)
 		} else {
 			hear(a)
 		}
@@ -306,16 +309,16 @@ func (o *wait) ask(shard uint32, c command.Command, hear func(*command.Answer)) 
 
 // askEach asks each shard of a span, and then calls done, unless the request has ended.
 func (o *wait) askEach(where span.Span, c command.Command, hear func(*command.Answer), done func()) {
-	shards := &sweep{request: &o.Request, span: o.gateway.spans.Current(where), isSmall: true, done: done}
-	shards.ask = func(shard uint32) {
+	shards := &kernel.Sweep{Request: &o.Request, Span: o.Gateway.Spans.Current(where), IsSmall: true, Done: done}
+	shards.Ask = func(shard uint32) {
 		o.ask(shard, c, func(a *command.Answer) {
-			if hear(a); !o.ended {
-				shards.hear(shard, a)
-				shards.advance()
+			if hear(a); !o.Ended() {
+				shards.Hear(shard, a)
+				shards.Advance()
 			}
 		})
 	}
-	shards.start()
+	shards.Start()
 }
 
 // join calls done once each task that was added has ended, and so has the one that made it.

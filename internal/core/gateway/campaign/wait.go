@@ -1,9 +1,13 @@
-package gateway
+// Package campaign serves the requests that wait for the end of a campaign, and gives its verdict.
+package campaign
 
 import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
+	"github.com/shardline/shardline/internal/core/gateway/probes"
+	"github.com/shardline/shardline/internal/core/gateway/routing"
 	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/admin"
@@ -21,20 +25,21 @@ const waitPollEvery, waitPollGap = 100 * time.Millisecond, 500 * time.Microsecon
 // as long as this node averages no more than one such early look in earlyPollGap.
 const firstWaitPause, earlyPollGap = 4 * time.Millisecond, 4 * time.Millisecond
 
-// waitRoom has the waits of one gateway.
-type waitRoom struct {
-	*Gateway
-	prober *prober
+// Room has the waits of one gateway.
+type Room struct {
+	*kernel.Gateway
+	prober *probes.Room
 	// lastWaitPoll is when the latest of the waits that are pausing will look again.
 	lastWaitPoll time.Duration
 	// earlyPollsUntil is how far ahead the allowance for the early looks of waits is spent.
 	earlyPollsUntil time.Duration
 }
 
-func newWaitRoom(g *Gateway, prober *prober) *waitRoom { return &waitRoom{Gateway: g, prober: prober} }
+// New returns the room of one gateway.
+func New(g *kernel.Gateway, prober *probes.Room) *Room { return &Room{Gateway: g, prober: prober} }
 
-// operationFor returns the operation of a wait, or of a request that links stages.
-func (g *waitRoom) operationFor(r *wire.Request) operation {
+// OperationFor returns the operation of a wait, or of a request that links stages.
+func (g *Room) OperationFor(r *wire.Request) kernel.Operation {
 	switch {
 	case r.Op == wire.OpLinkStage:
 		return &linkStage{wait{room: g}}
@@ -49,22 +54,22 @@ func (g *waitRoom) operationFor(r *wire.Request) operation {
 // of a stage's tuples is unfinished. The stages are the request's
 // pattern and those of its After.
 type wait struct {
-	readOnly
-	room  *waitRoom
-	scope probeScope
-	seat  probeSeat
+	kernel.ReadOnly
+	room  *Room
+	scope probes.Scope
+	seat  probes.Seat
 	// pause is the last that it has asked for.
 	pause time.Duration
 }
 
-func (o *wait) check(p *preparer) error {
+func (o *wait) Validate(p *kernel.Preparer) error {
 	if len(o.After) > limits.Stages {
 		return errcode.New(errcode.TooLarge, "%d earlier stages are over the limit of %d", len(o.After), limits.Stages)
 	}
-	o.scope = emptyScope(o.Space, o.Area)
+	o.scope = probes.EmptyScope(o.Space, o.Area)
 	o.awaitLoadsOf(admin.AnyName)
 	for _, pattern := range append(slices.Clip(o.After), o.Pattern) {
-		stage, err := p.routeOf(pattern, &o.placement)
+		stage, err := p.RouteOf(pattern, &o.Placement)
 		if err != nil {
 			return err
 		}
@@ -74,9 +79,9 @@ func (o *wait) check(p *preparer) error {
 }
 
 // include has the next probes look for a stage's work and loads too.
-func (o *wait) include(stage *route) {
-	o.scope.include(o.Area, stage.text, spanIn(o.Area, stage.span))
-	if first := &stage.pattern.Fields[0]; first.Kind == tuple.String && !first.Wild {
+func (o *wait) include(stage *routing.Route) {
+	o.scope.Include(o.Area, stage.Text, kernel.SpanIn(o.Area, stage.Span))
+	if first := &stage.Parsed.Fields[0]; first.Kind == tuple.String && !first.Wild {
 		o.awaitLoadsOf(first.Value())
 	} else {
 		o.awaitLoadsOf(tuple.String)
@@ -87,43 +92,43 @@ func (o *wait) include(stage *route) {
 // No load can have a marker if the name is too long to fit in one.
 func (o *wait) awaitLoadsOf(name any) {
 	if marker, err := tuple.Append(nil, "loading", name, tuple.String); err == nil {
-		o.scope.include(wire.Loading, string(marker), spanIn(wire.Loading, span.Of(tuple.MustParsePattern(marker), &o.placement)))
+		o.scope.Include(wire.Loading, string(marker), kernel.SpanIn(wire.Loading, span.Of(tuple.MustParsePattern(marker), &o.Placement)))
 	}
 }
 
-func (o *wait) leave() { o.seat.leave() }
+func (o *wait) Leave() { o.seat.Leave() }
 
-func (o *wait) needs(shards func(uint32) bool) bool { return o.seat.needs(shards) }
+func (o *wait) Needs(shards func(uint32) bool) bool { return o.seat.Needs(shards) }
 
-func (o *wait) start() {
-	o.room.prober.probeFor(&o.seat, o.scope, probeWork, func(outcome *command.Outcome) {
+func (o *wait) Start() {
+	o.room.prober.Join(&o.seat, o.scope, probes.ForWork, func(outcome *command.Outcome) {
 		switch outcome.Status {
 		case command.None:
-			o.reply(&wire.Reply{Lacks: o.lack()})
+			o.Reply(&wire.Reply{Lacks: o.lack()})
 		case command.Done:
-			o.lookAgain(o.start)
+			o.lookAgain(o.Start)
 		default:
-			o.conclude(0, outcome)
+			o.Conclude(0, outcome)
 		}
 	})
 }
 
 // lack is what the client need not look for. Tuples with other kinds of numbers may be on any shard.
 func (o *wait) lack() wire.Lack {
-	if o.span.Len() < int(o.placement.Shards) {
-		return o.seat.lack &^ wire.LacksOtherNumbers
+	if o.Span.Len() < int(o.Placement.Shards) {
+		return o.seat.Lack() &^ wire.LacksOtherNumbers
 	}
-	return o.seat.lack
+	return o.seat.Lack()
 }
 
 func (o *wait) lookAgain(look func()) {
-	g, now := o.room, o.gateway.env.Now()
+	g, now := o.room, o.Gateway.Env.Now()
 	o.pause = min(max(2*o.pause, firstWaitPause), waitPollEvery)
 	if o.pause < waitPollEvery && g.earlyPollsUntil <= now+waitPollEvery {
 		g.earlyPollsUntil = max(g.earlyPollsUntil, now) + earlyPollGap
-		o.after(o.pause, look)
+		o.Later(o.pause, look)
 		return
 	}
 	g.lastWaitPoll = max(g.lastWaitPoll+waitPollGap, now+waitPollEvery)
-	o.after(g.lastWaitPoll-now, look)
+	o.Later(g.lastWaitPoll-now, look)
 }

@@ -1,9 +1,11 @@
-package gateway
+// Package carry takes an outbox's messages across when two leaders cannot reach each other.
+package carry
 
 import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 )
@@ -18,39 +20,42 @@ import (
 const (
 	// carrierRest is the pause after there was nothing to carry, or no room for it.
 	carrierRest = 200 * time.Millisecond
-	// overdueLapse is how long a carrier outlives the last notice of an overdue shipment. Those repeat sooner while a probe waits.
-	overdueLapse = 2 * time.Second
+	// OverdueLapse is how long a carrier outlives the last notice of an overdue shipment. Those repeat sooner while a probe waits.
+	OverdueLapse = 2 * time.Second
 )
 
-// carryRoom has the carriers of one gateway.
-type carryRoom struct {
-	*Gateway
+// Room has the carriers of one gateway.
+type Room struct {
+	*kernel.Gateway
 	carriers []*carrier
 }
 
-func newCarryRoom(g *Gateway) *carryRoom { return &carryRoom{Gateway: g} }
+// New returns the room of one gateway.
+func New(g *kernel.Gateway) *Room { return &Room{Gateway: g} }
 
 // Len is how many carriers are at work.
-func (g *carryRoom) Len() int { return len(g.carriers) }
+func (g *Room) Len() int { return len(g.carriers) }
 
 // carrier takes the messages of one stall across, a delivery at a time.
 type carrier struct {
 	link.Stall
-	room       *carryRoom
+	room       *Room
 	call       *link.Call
 	restsUntil time.Duration
 	// A probe counts as waiting for it until overdueUntil.
 	overdueUntil time.Duration
 }
 
-func (g *carryRoom) startCarrier(stall link.Stall) { g.carrierOf(stall) }
+// StartCarrier is told of an outbox for which one of this gateway's calls waits.
+func (g *Room) StartCarrier(stall link.Stall) { g.carrierOf(stall) }
 
-func (g *carryRoom) carryOverdue(stall link.Stall) {
-	g.carrierOf(stall).overdueUntil = g.env.Now() + overdueLapse
+// CarryOverdue is told of an overdue shipment for which one of this gateway's probes waits.
+func (g *Room) CarryOverdue(stall link.Stall) {
+	g.carrierOf(stall).overdueUntil = g.Env.Now() + OverdueLapse
 }
 
 // carrierOf starts one if there is none.
-func (g *carryRoom) carrierOf(stall link.Stall) *carrier {
+func (g *Room) carrierOf(stall link.Stall) *carrier {
 	if at := slices.IndexFunc(g.carriers, func(c *carrier) bool { return c.Stall == stall }); at >= 0 {
 		return g.carriers[at]
 	}
@@ -60,15 +65,16 @@ func (g *carryRoom) carrierOf(stall link.Stall) *carrier {
 	return c
 }
 
-func (c *carrier) servesProbe() bool { return c.room.env.Now() < c.overdueUntil }
+func (c *carrier) servesProbe() bool { return c.room.Env.Now() < c.overdueUntil }
 
-func (g *carryRoom) tickCarriers() {
+// Tick ends the carriers that nobody waits for, and starts those that have rested again.
+func (g *Room) Tick() {
 	g.carriers = slices.DeleteFunc(g.carriers, func(c *carrier) bool {
-		if !g.links.IsStalled(c.Stall) && !c.servesProbe() {
-			g.links.Withdraw(c.call, nil)
+		if !g.Links.IsStalled(c.Stall) && !c.servesProbe() {
+			g.Links.Withdraw(c.call, nil)
 			return true
 		}
-		if !c.call.Waiting() && g.env.Now() >= c.restsUntil {
+		if !c.call.Waiting() && g.Env.Now() >= c.restsUntil {
 			c.begin()
 		}
 		return false
@@ -79,8 +85,8 @@ func (g *carryRoom) tickCarriers() {
 func (c *carrier) begin() { c.deliver(&command.Deliver{From: c.From}) }
 
 func (c *carrier) deliver(delivery command.Command) {
-	c.call = c.room.call(c.To, delivery, func(a *command.Answer) {
-		c.restsUntil = c.room.env.Now() + carrierRest
+	c.call = c.room.Call(c.To, delivery, func(a *command.Answer) {
+		c.restsUntil = c.room.Env.Now() + carrierRest
 		if a.Outcome.Status == command.Done {
 			c.fetch(a.Outcome.Count, a.Claims)
 		} else if c.servesProbe() {
@@ -94,7 +100,7 @@ func (c *carrier) fetch(arrived uint64, running []uint64) {
 	if len(running) > 0 {
 		carry = &command.CarryOn{To: c.To, Arrived: arrived, Running: running}
 	}
-	c.call = c.room.call(c.From, carry, func(a *command.Answer) {
+	c.call = c.room.Call(c.From, carry, func(a *command.Answer) {
 		if delivery, _, err := command.Decode(a.Body); err == nil { // an empty body has none
 			c.deliver(delivery)
 		}
@@ -103,12 +109,12 @@ func (c *carrier) fetch(arrived uint64, running []uint64) {
 
 // carryEnds takes across the messages from this number on that end shipments.
 func (c *carrier) carryEnds(from uint64) {
-	c.call = c.room.call(c.From, &command.Carry{To: c.To, EndsFrom: from}, func(a *command.Answer) {
-		c.restsUntil = c.room.env.Now() + carrierRest
+	c.call = c.room.Call(c.From, &command.Carry{To: c.To, EndsFrom: from}, func(a *command.Answer) {
+		c.restsUntil = c.room.Env.Now() + carrierRest
 		decoded, _, _ := command.Decode(a.Body) // an empty body has none
 		if end, ok := decoded.(*command.Deliver); ok {
 			next := end.First + 1
-			c.call = c.room.call(c.To, end, func(*command.Answer) { c.carryEnds(next) })
+			c.call = c.room.Call(c.To, end, func(*command.Answer) { c.carryEnds(next) })
 		}
 	})
 }

@@ -1,9 +1,10 @@
-package gateway
+package finish
 
 import (
 	"bytes"
 	"slices"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
@@ -14,18 +15,18 @@ import (
 
 // wideBags tells which runs of one request are for wide bags.
 type wideBags struct {
-	*preparer
+	*kernel.Preparer
 	space uint64
 	// updated are the signatures of the request's updates. Their tuples go to the home with them, and so stay in order.
 	updated []tuple.Signature
 }
 
 // setWideBagsApart is for groups that have passed the check.
-func (o *settle) setWideBagsApart(p *preparer) {
-	if len(o.Tuples) == 0 || len(p.view.Listings(o.Space)) == 0 {
+func (o *settle) setWideBagsApart(p *kernel.Preparer) {
+	if len(o.Tuples) == 0 || len(p.View().Listings(o.Space)) == 0 {
 		return
 	}
-	w := wideBags{preparer: p, space: o.Space}
+	w := wideBags{Preparer: p, space: o.Space}
 	for i := range o.groups {
 		for _, parcel := range o.groups[i].effects {
 			for u := range parcel.Updates {
@@ -84,5 +85,5 @@ func (w *wideBags) listingOf(batch []byte) tuple.Signature {
 		fields    [8]tuple.Field
 		signature [64]byte
 	)
-	return w.view.Listing(w.space, tuple.AppendSignature(signature[:0], tuple.Fields(batch, fields[:])))
+	return w.View().Listing(w.space, tuple.AppendSignature(signature[:0], tuple.Fields(batch, fields[:])))
 }

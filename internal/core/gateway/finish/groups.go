@@ -1,6 +1,8 @@
-package gateway
+package finish
 
 import (
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
+	"github.com/shardline/shardline/internal/core/gateway/routing"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -24,7 +26,7 @@ type loneGroup struct {
 	run     [1]command.Run
 }
 
-func (o *settle) check(p *preparer) error {
+func (o *settle) Validate(p *kernel.Preparer) error {
 	check := o.checkLoneGroup
 	if o.Op == wire.OpSettle {
 		check = o.checkGroups
@@ -38,14 +40,14 @@ func (o *settle) check(p *preparer) error {
 	}
 	o.setWideBagsApart(p)
 	o.findCandidates()
-	if len(o.groups) == 0 && o.saves == nil || o.SaveBytes() > mergedRequestBytes || len(o.groups) > mergedRequestGroups || o.effectBytes() > mergedRequestBytes {
-		o.packed = o.pack(&p.packer, len(o.candidates))
+	if len(o.groups) == 0 && o.saves == nil || o.SaveBytes() > mergedRequestBytes || len(o.groups) > mergedRequestGroups || o.EffectBytes() > mergedRequestBytes {
+		o.packed = o.pack(&p.Packer, len(o.candidates))
 	}
 	return nil
 }
 
-func (o *settle) checkLoneGroup(p *preparer) error {
-	if err := o.checkClaim(); err != nil {
+func (o *settle) checkLoneGroup(p *kernel.Preparer) error {
+	if err := o.CheckClaim(); err != nil {
 		return err
 	}
 	lone := &o.lone
@@ -61,12 +63,12 @@ func (o *settle) checkLoneGroup(p *preparer) error {
 		lone.asked[0].Ending, lone.asked[0].Error, o.Tuples, o.Updates = wire.EndFail, o.Error, nil, nil
 	default:
 	}
-	if err := o.checkSize(); err != nil {
+	if err := o.CheckSize(); err != nil {
 		return err
 	}
-	r := p.newRouter(&o.placement, o.effectBytes())
-	r.useMemory(lone.parcels[:0], lone.run[:0])
-	effects, err := r.checkGroup(&lone.asked[0], o.Tuples, o.Updates)
+	r := p.NewRouter(&o.Placement, o.EffectBytes())
+	r.UseMemory(lone.parcels[:0], lone.run[:0])
+	effects, err := checkGroup(&r, &lone.asked[0], o.Tuples, o.Updates)
 	if lone.asked[0].Ending == wire.EndRelease && o.Streak != 0 {
 		lone.asked[0].Ending, lone.asked[0].Error = wire.EndPassOver, command.EncodePassOver(o.Streak, o.Stamp)
 	}
@@ -79,24 +81,24 @@ func (o *settle) checkLoneGroup(p *preparer) error {
 
 // checkGroups refuses bad groups one by one. That depends on the request alone, so a retry on
 // any gateway sends its shard the same groups.
-func (o *settle) checkGroups(p *preparer) error {
+func (o *settle) checkGroups(p *kernel.Preparer) error {
 	if err := o.checkTotals(); err != nil {
 		return err
 	}
 	count := len(o.Groups)
 	o.shard, o.groups = o.Shard, make([]group, 0, count)
-	r := p.newRouter(&o.placement, o.effectBytes())
-	r.useMemory(make([]command.Parcel, 0, count+len(o.Updates)), make([]command.Run, 0, count))
+	r := p.NewRouter(&o.Placement, o.EffectBytes())
+	r.UseMemory(make([]command.Parcel, 0, count+len(o.Updates)), make([]command.Run, 0, count))
 	tuples, updates := o.Tuples, o.Updates
 	for i := range o.Groups {
 		asked := &o.Groups[i]
-		effects, err := r.checkGroup(asked, tuples[:asked.TupleBytes], updates[:asked.Updates])
+		effects, err := checkGroup(&r, asked, tuples[:asked.TupleBytes], updates[:asked.Updates])
 		tuples, updates = tuples[asked.TupleBytes:], updates[asked.Updates:]
 		switch {
 		case err != nil:
 			cause := errcode.From(err)
 			o.refusals = append(o.refusals, wire.Refusal{Index: uint32(i), Code: string(cause.Code), Message: cause.Message})
-		case r.runs > limits.RequestTuples:
+		case r.Runs() > limits.RequestTuples:
 			return errcode.New(errcode.TooLarge, "a request holds at most %d runs of tuples with one signature", limits.RequestTuples)
 		default:
 			o.groups = append(o.groups, group{asked, uint32(i), effects})
@@ -112,7 +114,7 @@ func (o *settle) checkTotals() error {
 		claims, tupleBytes, updates = claims+len(g.Claims), tupleBytes+int(g.TupleBytes), updates+int(g.Updates)
 	}
 	switch {
-	case o.Shard >= o.placement.Shards:
+	case o.Shard >= o.Placement.Shards:
 		return errcode.New(errcode.Invalid, "the request names no shard of this cluster")
 	case tupleBytes != len(o.Tuples) || updates != len(o.Updates):
 		return errcode.New(errcode.Invalid, "the groups have %d bytes of tuples and %d updates, but the request has %d and %d",
@@ -120,11 +122,11 @@ func (o *settle) checkTotals() error {
 	case claims > limits.SettledClaims:
 		return errcode.New(errcode.TooLarge, "%d claims are more than the limit of %d", claims, limits.SettledClaims)
 	}
-	return o.checkSize()
+	return o.CheckSize()
 }
 
 // checkGroup returns the parcels of a group's effects.
-func (r *router) checkGroup(g *wire.Group, tuples []byte, updates []wire.Update) ([]command.Parcel, error) {
+func checkGroup(r *routing.Router, g *wire.Group, tuples []byte, updates []wire.Update) ([]command.Parcel, error) {
 	switch {
 	case g.Ending < wire.EndFinish || g.Ending > wire.EndTakeBack:
 		return nil, errcode.New(errcode.Invalid, "unknown ending %d", g.Ending)
@@ -147,5 +149,5 @@ func (r *router) checkGroup(g *wire.Group, tuples []byte, updates []wire.Update)
 			return nil, errcode.New(errcode.Invalid, "a finish's updates must be unable to fail: add, set or keep-best, with an initial tuple")
 		}
 	}
-	return r.routeFinish(g.Claims[0], tuples, updates)
+	return r.RouteFinish(g.Claims[0], tuples, updates)
 }

@@ -1,12 +1,12 @@
-package gateway
+package finish
 
 import "github.com/shardline/shardline/internal/core/threshold"
 
 // A machine that has jobs in stock is in no hurry for its reply, and says so. A busy gateway starts such requests together, at
 // its next tick. They then share their precheck, commands, log entries, syncs and packets, while no other request waits.
 
-// Requests linger if the last tick had lingerFrom of them, and until they have lingeringGroups, which keeps their turn short.
-var lingerFrom, lingeringGroups = threshold.Of(8, 0), threshold.Of(1024, 6)
+// Requests linger if the last tick had LingerFrom of them, and until they have lingeringGroups, which keeps their turn short.
+var LingerFrom, lingeringGroups = threshold.Of(8, 0), threshold.Of(1024, 6)
 
 // lingering is the settles that have yet to begin.
 type lingering struct {
@@ -30,13 +30,13 @@ func (l *lingering) add(o *settle) bool {
 }
 
 func (l *lingering) tick() {
-	l.isOn, l.offered = l.offered >= lingerFrom, 0
+	l.isOn, l.offered = l.offered >= LingerFrom, 0
 	l.release()
 }
 
 func (l *lingering) release() {
 	for _, o := range l.settles {
-		if !o.ended {
+		if !o.Ended() {
 			o.begin()
 		}
 	}

@@ -1,9 +1,10 @@
-package gateway
+package finish
 
 import (
 	"slices"
 	"unique"
 
+	"github.com/shardline/shardline/internal/core/gateway/reads"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/threshold"
@@ -53,14 +54,14 @@ type merger struct {
 
 // settleCall is one Settle command, and the requests that it is for.
 type settleCall struct {
-	room    *finishRoom
+	room    *Room
 	members []*settle
 	// These are the members' totals.
 	groups, bytes int
 	next          uint32
 	sent          *link.Call
 	// notice is the last word that the command has committed.
-	notice commitNotice
+	notice reads.Notice
 }
 
 // mergeKey reports false if the request must travel alone.
@@ -70,7 +71,7 @@ func (o *settle) mergeKey() (key mergeKey, ok bool) {
 	}
 	key = mergeKey{space: o.Space, shard: o.shard}
 	if o.next > 0 {
-		key.pattern, key.lease, key.wantsStock, key.token = o.text, o.lease(), o.stock != nil, o.client.token
+		key.pattern, key.lease, key.wantsStock, key.token = o.Text, o.LeaseTerms(), o.stock != nil, o.Client.Token()
 	}
 	if key.lease.Detached {
 		return key, false
@@ -99,7 +100,7 @@ func (k *mergeKey) addDestination(shard uint32) bool {
 }
 
 // submit adds a request to one of this turn's commands.
-func (g *finishRoom) submit(o *settle) {
+func (g *Room) submit(o *settle) {
 	key, mergeable := o.mergeKey()
 	if !mergeable {
 		g.newSettleCall().add(o)
@@ -113,29 +114,30 @@ func (g *finishRoom) submit(o *settle) {
 	c.add(o)
 }
 
-func (g *finishRoom) newSettleCall() *settleCall {
+func (g *Room) newSettleCall() *settleCall {
 	c := &settleCall{room: g}
 	g.merger.unsent = append(g.merger.unsent, c)
 	return c
 }
 
 func (c *settleCall) add(o *settle) {
-	o.command, c.members, c.bytes = c, append(c.members, o), c.bytes+o.effectBytes()+len(o.Error)+o.SaveBytes()
+	o.command, c.members, c.bytes = c, append(c.members, o), c.bytes+o.EffectBytes()+len(o.Error)+o.SaveBytes()
 	c.groups, c.next = c.groups+len(o.groups)+len(o.Saves), c.next+o.next
 	for i := range o.Groups {
 		c.bytes += len(o.Groups[i].Error)
 	}
 }
 
-func (g *finishRoom) flushSettles() {
+// Flush sends the commands that this turn's requests have joined.
+func (g *Room) Flush() {
 	m := &g.merger
 	if len(m.unsent) == 0 {
 		return
 	}
 	for _, c := range m.unsent {
-		c.members = slices.DeleteFunc(c.members, func(o *settle) bool { return o.ended })
+		c.members = slices.DeleteFunc(c.members, func(o *settle) bool { return o.Ended() })
 		if len(c.members) > 0 {
-			c.sent = g.links.CallFor(c.members[0].origin(), c.members[0].shard, c.pack(&m.packer), c.answered)
+			c.sent = g.Links.CallFor(c.members[0].Origin(), c.members[0].shard, c.pack(&m.packer), c.answered)
 		}
 	}
 	clear(m.open)
@@ -147,11 +149,11 @@ func (c *settleCall) pack(p *command.Packer) *command.Settle {
 	first := c.members[0]
 	packed := first.packed
 	if packed != nil && first.losers == len(first.candidates) {
-		packed.Requests[0].Request, packed.Requests[0].Max = first.identity(), first.next
+		packed.Requests[0].Request, packed.Requests[0].Max = first.Identity(), first.next
 	} else {
 		p.Begin(first.shard, c.groups)
 		for _, o := range c.members {
-			p.AddRequest(o.identity(), o.next, o.Op != wire.OpSettle)
+			p.AddRequest(o.Identity(), o.next, o.Op != wire.OpSettle)
 			o.addGroups(p, o.losers)
 		}
 		packed = p.Settle()
@@ -163,22 +165,22 @@ func (c *settleCall) pack(p *command.Packer) *command.Settle {
 		}
 	}
 	if first.next > 0 {
-		packed.Pattern, packed.Lease, packed.WantStock = first.Pattern, first.lease(), first.stock != nil
+		packed.Pattern, packed.Lease, packed.WantStock = first.Pattern, first.LeaseTerms(), first.stock != nil
 		packed.WantNotice = len(first.Reads) > 0
 	}
-	c.notice = c.room.reads.noticeFor(first.shard, packed.Messages)
+	c.notice = c.room.reads.NoticeFor(first.shard, packed.Messages)
 	return packed
 }
 
 func (c *settleCall) answered(a *command.Answer) {
 	first := c.members[0]
 	if a.Outcome.Status == command.Dry {
-		c.notice.hear(&first.Request)
+		c.notice.Hear(&first.Request)
 		return
 	}
-	reader := c.notice.readerAfter(a)
+	reader := c.notice.ReaderAfter(a)
 	if first.next > 0 && first.stock != nil {
-		first.stock.hear(first.shard, a.Stock)
+		first.stock.Hear(first.shard, a.Stock)
 	}
 	for i, o := range c.members {
 		o.command = nil
@@ -196,14 +198,14 @@ func (c *settleCall) breakUp() {
 	if c.sent == nil || !c.sent.Waiting() {
 		return
 	}
-	c.room.links.Withdraw(c.sent, func(a *command.Answer) {
+	c.room.Links.Withdraw(c.sent, func(a *command.Answer) {
 		for i, o := range c.members {
-			o.holdIfAbandoned(o.shard, a.OutcomeOf(i))
+			o.HoldIfAbandoned(o.shard, a.OutcomeOf(i))
 		}
 	})
 	for _, o := range c.members {
 		o.command = nil
-		if !o.ended {
+		if !o.Ended() {
 			c.room.submit(o)
 		}
 	}

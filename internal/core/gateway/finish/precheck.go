@@ -1,9 +1,10 @@
-package gateway
+package finish
 
 import (
 	"bytes"
 	"slices"
 
+	"github.com/shardline/shardline/internal/core/gateway/reads"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -23,13 +24,13 @@ type precheck struct {
 	// candidates are all for one shard, which no group has other effects on until the last of them.
 	candidates []candidate
 	// reads has one item for each run of candidates with one pattern, and pending counts those that have not ended.
-	reads   []read
+	reads   []reads.Read
 	pending int
 	// losers is how many of the candidates, from the first on, have lost.
 	losers int
 	// These are the memory of a request with one group.
 	loneCandidate [1]candidate
-	loneRead      [1]read
+	loneRead      [1]reads.Read
 }
 
 // candidate is a group whose last parcel is one keep-best, and the index of its read.
@@ -70,7 +71,7 @@ func (o *settle) findCandidates() {
 			return
 		}
 		if own := g.effects[at].Updates[0].Pattern; !bytes.Equal(own, pattern) {
-			pattern, o.reads = own, append(o.reads, read{})
+			pattern, o.reads = own, append(o.reads, reads.Read{})
 		}
 		o.candidates = append(o.candidates, candidate{g, len(o.reads) - 1})
 	}
@@ -108,17 +109,17 @@ func (o *settle) startPrecheck() {
 
 	o.pending = len(o.reads)
 	for _, c := range o.candidates {
-		o.room.reads.startOptional(&o.reads[c.read], o, command.Query{Space: o.Space, Pattern: c.update().Pattern}, &o.placement)
+		o.room.reads.StartOptional(&o.reads[c.read], o, command.Query{Space: o.Space, Pattern: c.update().Pattern}, &o.Placement)
 	}
 }
 
-func (o *settle) heard(*read) {
+func (o *settle) Heard(*reads.Read) {
 	o.pending--
 	if o.pending > 0 {
 		return
 	}
 	for _, c := range o.candidates {
-		holder := o.reads[c.read].match()
+		holder := o.reads[c.read].Match()
 		if len(holder) == 0 || command.Replaces(c.update(), holder) {
 			break
 		}
@@ -129,6 +130,6 @@ func (o *settle) heard(*read) {
 
 func (o *settle) leavePrecheck() {
 	for i := range o.reads {
-		o.reads[i].leave()
+		o.reads[i].Leave()
 	}
 }

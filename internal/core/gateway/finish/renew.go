@@ -1,16 +1,17 @@
-package gateway
+package finish
 
 import (
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
 )
 
 // renew proves that a claim is in force, and starts its lease again.
-type renew struct{ Request }
+type renew struct{ kernel.Request }
 
-func (o *renew) check(*preparer) error { return o.checkClaim() }
+func (o *renew) Validate(*kernel.Preparer) error { return o.CheckClaim() }
 
-func (o *renew) start() {
-	o.call(o.Claim.Shard, &command.Renew{Request: o.identity(), Claim: o.Claim.Secret, Alone: o.Alone}, func(a *command.Answer) {
-		o.conclude(o.Claim.Shard, &a.Outcome)
+func (o *renew) Start() {
+	o.Call(o.Claim.Shard, &command.Renew{Request: o.Identity(), Claim: o.Claim.Secret, Alone: o.Alone}, func(a *command.Answer) {
+		o.Conclude(o.Claim.Shard, &a.Outcome)
 	})
 }

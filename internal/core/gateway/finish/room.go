@@ -1,25 +1,30 @@
-package gateway
+// Package finish serves the requests that end or renew claims, and merges a turn's finishes into one command for each shard.
+package finish
 
 import (
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
+	"github.com/shardline/shardline/internal/core/gateway/reads"
+	"github.com/shardline/shardline/internal/core/gateway/stock"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// finishRoom has the requests that end or renew claims on one gateway.
-type finishRoom struct {
-	*Gateway
-	reads     *reads
-	tables    *stockRoom
+// Room has the requests that end or renew claims on one gateway.
+type Room struct {
+	*kernel.Gateway
+	reads     *reads.Room
+	tables    *stock.Room
 	merger    merger
 	lingering lingering
 	prechecks precheckRate
 }
 
-func newFinishRoom(g *Gateway, reader *reads, tables *stockRoom) *finishRoom {
-	return &finishRoom{Gateway: g, reads: reader, tables: tables, merger: merger{open: map[mergeKey]*settleCall{}}}
+// New returns the room of one gateway.
+func New(g *kernel.Gateway, reader *reads.Room, tables *stock.Room) *Room {
+	return &Room{Gateway: g, reads: reader, tables: tables, merger: merger{open: map[mergeKey]*settleCall{}}}
 }
 
-// operationFor returns the operation of a request that ends or renews claims.
-func (g *finishRoom) operationFor(op wire.Op) operation {
+// OperationFor returns the operation of a request that ends or renews claims.
+func (g *Room) OperationFor(op wire.Op) kernel.Operation {
 	switch op {
 	case wire.OpRenew:
 		return new(renew)
@@ -30,8 +35,8 @@ func (g *finishRoom) operationFor(op wire.Op) operation {
 	}
 }
 
-// tick begins the requests that have waited for company.
-func (g *finishRoom) tick() {
+// Tick begins the requests that have waited for company.
+func (g *Room) Tick() {
 	g.prechecks.tick()
 	g.lingering.tick()
 }

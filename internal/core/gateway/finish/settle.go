@@ -1,9 +1,11 @@
-package gateway
+package finish
 
 import (
 	"cmp"
 	"slices"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
+	"github.com/shardline/shardline/internal/core/gateway/stock"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -13,8 +15,8 @@ import (
 // release, a fail, and a settle of many groups. Its steps are the check (groups.go), a wait for company (linger.go), the precheck of
 // its keep-bests (precheck.go), and one command that it may share with others (merge.go).
 type settle struct {
-	Request
-	room  *finishRoom
+	kernel.Request
+	room  *Room
 	shard uint32
 	// groups have passed the check, and refusals are for those that have not.
 	groups   []group
@@ -27,15 +29,17 @@ type settle struct {
 
 	// next is how many jobs it claims, and stock is set if their pattern is open.
 	next  uint32
-	stock *stockTable
+	stock *stock.Table
 	// command is the call that it is part of, or nil.
 	command *settleCall
 	lone    loneGroup
-	// backlog is what it has added to the node's, for want of room to wait.
+	// backlog is how many of its bytes count in the node's backlog, because there was no room for it to wait.
 	backlog int
 }
 
-func (o *settle) start() {
+var _ kernel.ClaimEnder = (*settle)(nil)
+
+func (o *settle) Start() {
 	if !o.Linger || !o.room.lingering.add(o) {
 		o.begin()
 	}
@@ -44,8 +48,8 @@ func (o *settle) start() {
 func (o *settle) begin() {
 	o.room.prechecks.current += o.candidateClaims()
 	switch {
-	case len(o.groups) == 0 && o.route == nil && o.saves == nil:
-		o.reply(&wire.Reply{Refusals: o.refusals})
+	case len(o.groups) == 0 && o.Route == nil && o.saves == nil:
+		o.Reply(&wire.Reply{Refusals: o.refusals})
 	case o.precheckPays():
 		o.startPrecheck()
 	default:
@@ -53,10 +57,10 @@ func (o *settle) begin() {
 	}
 }
 
-func (o *settle) leave() {
+func (o *settle) Leave() {
 	o.leavePrecheck()
 	if o.backlog > 0 {
-		o.gateway.links.AddBacklog(-o.backlog)
+		o.Gateway.Links.AddBacklog(-o.backlog)
 		o.backlog = 0
 	}
 	if o.command != nil {
@@ -64,9 +68,9 @@ func (o *settle) leave() {
 	}
 }
 
-func (o *settle) needs(shards func(uint32) bool) bool { return o.command != nil && shards(o.shard) }
+func (o *settle) Needs(shards func(uint32) bool) bool { return o.command != nil && shards(o.shard) }
 
-func (o *settle) appendEnding(secrets []uint64, shard uint32) []uint64 {
+func (o *settle) AppendEnding(secrets []uint64, shard uint32) []uint64 {
 	for i := 0; o.shard == shard && i < len(o.groups); i++ {
 		secrets = append(secrets, o.groups[i].Claims...)
 	}
@@ -78,7 +82,7 @@ func (o *settle) commit() {
 	if o.standByIfNoRoom() {
 		return
 	}
-	o.stock = o.room.tables.stockTableFor(&o.Request)
+	o.stock = o.room.tables.TableFor(&o.Request)
 	o.next = o.jobsAsked()
 	stays := o.stock == nil || o.keepsWorker()
 	if !stays {
@@ -87,18 +91,18 @@ func (o *settle) commit() {
 	o.room.submit(o)
 }
 
-// keepsWorker reports whether the next jobs of an open pattern should come from this shard.
+// KeepsWorker reports whether the next jobs of an open pattern should come from this shard.
 func (o *settle) keepsWorker() bool {
 	if o.Op == wire.OpSettle {
-		return !o.lease().Ahead || !o.stock.divertsLoop(o.shard)
+		return !o.LeaseTerms().Ahead || !o.stock.DivertsLoop(o.shard)
 	}
-	return o.stock.keepsWorker(o.claimant(), o.shard)
+	return o.stock.KeepsWorker(stock.ClaimantOf(&o.Request), o.shard)
 }
 
 // jobsAsked is none if the pattern's matches are on another shard.
 func (o *settle) jobsAsked() uint32 {
 	switch {
-	case o.route == nil || o.span.Home() != o.shard && o.isNarrow():
+	case o.Route == nil || o.Span.Home() != o.shard && o.IsNarrow():
 		return 0
 	case o.Op == wire.OpSettle:
 		return max(o.Max, 1)
@@ -134,30 +138,30 @@ func (g *group) effectsLess(lost *[]candidate) []command.Parcel {
 	return g.effects[:len(g.effects)-1]
 }
 
-func (o *settle) answered(outcome *command.Outcome, reader claimReader) {
-	reply := o.replyFor(o.shard, outcome, &wire.Reply{})
+func (o *settle) answered(outcome *command.Outcome, reader kernel.ClaimReader) {
+	reply := o.ReplyFor(o.shard, outcome, &wire.Reply{})
 	if outcome.Status == command.Done && reply.Code == "" {
 		o.dropHolds(outcome.LostGroups)
 		o.reportGroups(outcome, reply)
 		if o.saves != nil {
 			reply.Unsaved = o.saves.unsaved(outcome)
 		}
-		if o.stock != nil && o.stock.anyAbove(0) {
-			o.stock.noteGranted(o.shard, outcome)
+		if o.stock != nil && o.stock.AnyAbove(0) {
+			o.stock.NoteGranted(o.shard, outcome)
 		}
 		reply.Hint = o.hint(reply.Count)
 	}
-	o.replyAfter(reader, reply)
+	o.ReplyAfter(reader, reply)
 }
 
 // dropHolds forgets the claims that have ended. Those of a lost group that are still in force stay held.
 func (o *settle) dropHolds(lost []uint32) {
-	holdings := o.gateway.leases.holdingsOn(o.shard)
+	holdings := o.Gateway.Leases.On(o.shard)
 	for i := range o.groups {
 		if !slices.Contains(lost, uint32(i)) {
-			holdings.noteEnded(o.client.Holder(), o.groups[i].Claims)
+			holdings.NoteEnded(o.Client.Holder(), o.groups[i].Claims)
 			if o.groups[i].Ending == wire.EndFinish {
-				o.client.NoteFinished()
+				o.Client.NoteFinished()
 			}
 		}
 	}
@@ -183,9 +187,9 @@ func (o *settle) hint(claimed uint64) *wire.Attempt {
 	case o.stock == nil:
 		return nil
 	case o.Op == wire.OpSettle:
-		return o.stock.hintForLoop(o.claimant(), o.shard, o.jobsAsked())
+		return o.stock.HintForLoop(stock.ClaimantOf(&o.Request), o.shard, o.jobsAsked())
 	case o.next == 0 && claimed == 0:
-		return o.stock.redirect(o.claimant(), o.shard)
+		return o.stock.Redirect(stock.ClaimantOf(&o.Request), o.shard)
 	default:
 		return nil
 	}
@@ -193,31 +197,31 @@ func (o *settle) hint(claimed uint64) *wire.Attempt {
 
 // standByIfNoRoom reports whether the settle's effects would have to wait, here, and cannot.
 func (o *settle) standByIfNoRoom() bool {
-	g := o.gateway
-	if len(o.Tuples)+len(o.Updates) == 0 || !g.stuckShareIsFull() {
+	g := o.Gateway
+	if len(o.Tuples)+len(o.Updates) == 0 || !g.StuckShareIsFull() {
 		return false
 	}
-	await := &command.Standby{Request: o.identity()}
+	await := &command.Standby{Request: o.Identity()}
 	for i := range o.groups {
 		await.Claims = append(await.Claims, o.groups[i].Claims...)
 		for _, effect := range o.groups[i].effects {
-			isStalled := g.links.IsStalled(link.Stall{From: o.shard, To: effect.Shard}) ||
-				len(effect.Updates) > 0 && g.links.IsStalled(link.Stall{From: o.shard, To: effect.Shard, Space: o.Space})
+			isStalled := g.Links.IsStalled(link.Stall{From: o.shard, To: effect.Shard}) ||
+				len(effect.Updates) > 0 && g.Links.IsStalled(link.Stall{From: o.shard, To: effect.Shard, Space: o.Space})
 			if isStalled && !slices.Contains(await.Shards, effect.Shard) {
 				await.Shards = append(await.Shards, effect.Shard)
 			}
 		}
 	}
-	if len(await.Shards) == 0 && !g.links.IsStuck(o.shard) {
+	if len(await.Shards) == 0 && !g.Links.IsStuck(o.shard) {
 		return false
 	}
-	if o.client.isOlderLibrary() && !o.hasNoRoomFor(o.shard) {
+	if o.Client.IsOlderLibrary() && !o.HasNoRoomFor(o.shard) {
 		if len(await.Shards) > 0 {
 			o.countAsBacklog()
 		}
 		return false
 	}
-	o.standBy(o.shard, await)
+	o.StandBy(o.shard, await)
 	return true
 }
 
@@ -226,6 +230,6 @@ func (o *settle) countAsBacklog() {
 	for i := range o.Updates {
 		bytes += len(o.Updates[i].Operand) + len(o.Updates[i].Initial)
 	}
-	o.gateway.links.AddBacklog(bytes - o.backlog)
+	o.Gateway.Links.AddBacklog(bytes - o.backlog)
 	o.backlog = bytes
 }

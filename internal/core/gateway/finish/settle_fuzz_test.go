@@ -1,4 +1,4 @@
-package gateway
+package finish
 
 import (
 	"cmp"
@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/gatewaytest"
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -14,17 +16,17 @@ import (
 // Shards trust what passes the check, so each tuple must be whole and bound for its own shard, and
 // each group must keep exactly its own effects.
 func FuzzSettle(f *testing.F) {
-	fuzzRequests(f, oneRoom{New: func() operation { return new(settle) }}, func(t *testing.T, p *preparer, asked *wire.Request, placement tuple.Placement) {
+	gatewaytest.FuzzRequests(f, gatewaytest.OneRoom{New: func() kernel.Operation { return new(settle) }}, func(t *testing.T, p *kernel.Preparer, asked *wire.Request, placement tuple.Placement) {
 		if !slices.Contains([]wire.Op{wire.OpFinish, wire.OpRelease, wire.OpFail, wire.OpSettle}, asked.Op) {
 			return
 		}
-		r, err := p.prepare(asked, placement)
+		r, err := p.Prepare(asked, placement)
 		if err != nil {
 			return
 		}
 		o := r.Operation().(*settle)
 		if r.Op != wire.OpSettle {
-			requireRouted(t, &r.placement, o.groups[0].effects, valueBytes(t, r.Tuples), operands(r.Updates))
+			gatewaytest.RequireRouted(t, &r.Placement, o.groups[0].effects, gatewaytest.ValueBytes(t, r.Tuples), gatewaytest.Operands(r.Updates))
 			return
 		}
 		require.Len(t, r.Groups, len(o.groups)+len(o.refusals))
@@ -34,15 +36,15 @@ func FuzzSettle(f *testing.F) {
 			for _, earlier := range r.Groups[:g.index] {
 				own, ownUpdates = own[earlier.TupleBytes:], ownUpdates[earlier.Updates:]
 			}
-			size, count := valueBytes(t, own[:g.TupleBytes]), operands(ownUpdates[:g.Updates])
-			requireRouted(t, &r.placement, g.effects, size, count)
+			size, count := gatewaytest.ValueBytes(t, own[:g.TupleBytes]), gatewaytest.Operands(ownUpdates[:g.Updates])
+			gatewaytest.RequireRouted(t, &r.Placement, g.effects, size, count)
 			tupleBytes, updates = tupleBytes+size, updates+count
 		}
 		losers := 0
 		for _, c := range o.candidates {
-			losers += operands(c.parcel().Updates)
+			losers += gatewaytest.Operands(c.parcel().Updates)
 		}
-		requireRouted(t, &r.placement, allParcels(t, o.pack(&p.packer, 0)), tupleBytes, updates)
-		requireRouted(t, &r.placement, allParcels(t, cmp.Or(o.packed, o.pack(&p.packer, len(o.candidates)))), tupleBytes, updates-losers)
+		gatewaytest.RequireRouted(t, &r.Placement, gatewaytest.AllParcels(t, o.pack(&p.Packer, 0)), tupleBytes, updates)
+		gatewaytest.RequireRouted(t, &r.Placement, gatewaytest.AllParcels(t, cmp.Or(o.packed, o.pack(&p.Packer, len(o.candidates)))), tupleBytes, updates-losers)
 	})
 }

@@ -1,4 +1,4 @@
-package gateway
+package gatewaytest
 
 import (
 	"slices"
@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
@@ -14,25 +15,25 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// fuzzRequests gives check every frame that decodes, with a preparer for these rooms and the placement of its space.
-func fuzzRequests(f *testing.F, rooms rooms, check func(t *testing.T, p *preparer, asked *wire.Request, placement tuple.Placement)) {
-	job, anyJob := encodeValues("job", 17, 0.5), encodeValues("job", 17, tuple.Float)
+// FuzzRequests gives check every frame that decodes, with a preparer for these rooms and the placement of its space.
+func FuzzRequests(f *testing.F, rooms kernel.Rooms, check func(t *testing.T, p *kernel.Preparer, asked *wire.Request, placement tuple.Placement)) {
+	job, anyJob := Encode("job", 17, 0.5), Encode("job", 17, tuple.Float)
 	best := wire.Update{Kind: wire.KeepMax, Pattern: anyJob, Field: 2, Operand: job, Initial: job}
 	reads := [][]byte{wire.AppendJobField([]byte{0x92, 7}, 1), anyJob}
 	finish := wire.Group{Ending: wire.EndFinish, Claims: []uint64{1}, TupleBytes: uint32(len(job)), Updates: 1}
-	columns, _ := (&tuple.Transposer{Eager: true}).Append(nil, slices.Concat(job, job, encodeValues("job", 18, 1.5)))
+	columns, _ := (&tuple.Transposer{Eager: true}).Append(nil, slices.Concat(job, job, Encode("job", 18, 1.5)))
 	for _, r := range []wire.Request{
 		{Op: wire.OpOut, Tuples: slices.Concat(columns, slices.Repeat(job, 9), columns)},
-		{Op: wire.OpOut, Name: "a", Tuples: append(encodeValues(1, []byte{2}, true), job...)},
-		{Op: wire.OpClaim, Pattern: encodeValues(tuple.Any, tuple.Int), Max: 2, Lease: &wire.Lease{Millis: 1000}, Attempt: &wire.Attempt{Number: 1}, Reads: reads},
-		{Op: wire.OpScan, Pattern: encodeValues(tuple.Where(tuple.Int).Ge(0), tuple.Int), Cursor: clientCursor(1, cursorAt(7, 1))},
-		{Op: wire.OpHeld, Pattern: encodeValues(tuple.Any, tuple.Int), Cursor: clientCursor(1, wire.Append(nil, &command.HeldCursor{}))},
+		{Op: wire.OpOut, Name: "a", Tuples: append(Encode(1, []byte{2}, true), job...)},
+		{Op: wire.OpClaim, Pattern: Encode(tuple.Any, tuple.Int), Max: 2, Lease: &wire.Lease{Millis: 1000}, Attempt: &wire.Attempt{Number: 1}, Reads: reads},
+		{Op: wire.OpScan, Pattern: Encode(tuple.Where(tuple.Int).Ge(0), tuple.Int), Cursor: kernel.ClientCursor(1, CursorAt(7, 1))},
+		{Op: wire.OpHeld, Pattern: Encode(tuple.Any, tuple.Int), Cursor: kernel.ClientCursor(1, wire.Append(nil, &command.HeldCursor{}))},
 		{Op: wire.OpMove, Pattern: anyJob, ToSpace: 2, ToPriority: new(uint8(1))},
 		{Op: wire.OpFinish, Claim: &wire.ClaimID{}, Updates: []wire.Update{{Kind: wire.KeepMin, Pattern: anyJob, Field: 2, Operand: slices.Concat(job, job), Initial: job}}},
 		{Op: wire.OpFinish, Claim: &wire.ClaimID{}, Updates: []wire.Update{{Kind: wire.Add, Pattern: anyJob, Field: 2, Operand: []byte("\x91\x01\x91\x01\x91\x02"), Initial: job}}},
 		{Op: wire.OpFinish, Claim: &wire.ClaimID{}, Updates: []wire.Update{{Kind: wire.KeepMin, Pattern: anyJob, Field: 2, Operand: job, Initial: job, Numbers: 6}}},
 		{Op: wire.OpUndo, Pattern: anyJob, Kept: 1},
-		{Op: wire.OpUpdate, Updates: []wire.Update{{Kind: wire.Add, Pattern: anyJob, Field: 2, Operand: encodeValues(1)}}},
+		{Op: wire.OpUpdate, Updates: []wire.Update{{Kind: wire.Add, Pattern: anyJob, Field: 2, Operand: Encode(1)}}},
 		{Op: wire.OpUpdate, Updates: []wire.Update{{Kind: wire.Swap, Pattern: anyJob, Operand: job, Expected: job}}},
 		{Op: wire.OpFinish, Claim: &wire.ClaimID{Shard: 1}, Tuples: job, Updates: []wire.Update{best}, Pattern: anyJob, Reads: reads},
 		{
@@ -52,25 +53,25 @@ func fuzzRequests(f *testing.F, rooms rooms, check func(t *testing.T, p *prepare
 		if wire.Decode(frame, &asked) != nil {
 			return
 		}
-		check(t, newPreparer(rooms, views[isUpgraded]), &asked, tuple.Placement{Space: 1, Shards: 8, Keys: map[string]int{"job": 1}})
+		check(t, kernel.NewPreparer(rooms, views[isUpgraded]), &asked, tuple.Placement{Space: 1, Shards: 8, Keys: map[string]int{"job": 1}})
 	})
 }
 
-// oneRoom serves every request with an operation from its function.
-type oneRoom struct {
-	rooms
-	New func() operation
+// OneRoom serves every request with an operation from its function.
+type OneRoom struct {
+	kernel.Rooms
+	New func() kernel.Operation
 }
 
-func (o oneRoom) operationFor(*wire.Request, bool, *topology.View) operation { return o.New() }
+func (o OneRoom) OperationFor(*wire.Request, bool, *topology.View) kernel.Operation { return o.New() }
 
-// cursorAt returns a shard's cursor into the bag of a tuple.
-func cursorAt(values ...any) []byte {
-	return command.Cursor{From: 3, Until: 9, Signature: tuple.AppendSignature(nil, tuple.Fields(encodeValues(values...), nil))}.Encode()
+// CursorAt returns a shard's cursor into the bag of a tuple.
+func CursorAt(values ...any) []byte {
+	return command.Cursor{From: 3, Until: 9, Signature: tuple.AppendSignature(nil, tuple.Fields(Encode(values...), nil))}.Encode()
 }
 
-// valueBytes is the size of a batch's tuples as rows in their shortest form, without its schedules.
-func valueBytes(t *testing.T, batch []byte) (size int) {
+// ValueBytes is the size of a batch's tuples as rows in their shortest form, without its schedules.
+func ValueBytes(t *testing.T, batch []byte) (size int) {
 	for len(batch) > 0 {
 		rest, err := msgp.Skip(batch)
 		require.NoError(t, err)
@@ -85,8 +86,8 @@ func valueBytes(t *testing.T, batch []byte) (size int) {
 	return size
 }
 
-// operands counts those of all the updates.
-func operands(updates []wire.Update) (count int) {
+// Operands counts those of all the updates.
+func Operands(updates []wire.Update) (count int) {
 	for _, u := range updates {
 		for rest := u.Operand; len(rest) > 0; count++ {
 			_, rest = tuple.Cut(rest)
@@ -95,8 +96,8 @@ func operands(updates []wire.Update) (count int) {
 	return count
 }
 
-// requireRouted checks that the parcels have these effects, each whole and bound for its own shard.
-func requireRouted(t *testing.T, placement *tuple.Placement, parcels []command.Parcel, tupleBytes, updates int) {
+// RequireRouted checks that the parcels have these effects, each whole and bound for its own shard.
+func RequireRouted(t *testing.T, placement *tuple.Placement, parcels []command.Parcel, tupleBytes, updates int) {
 	for _, parcel := range parcels {
 		requireFirstIsHome := func(batch []byte) (rest []byte) {
 			fields, rest, err := tuple.Read(batch, nil)
@@ -105,7 +106,7 @@ func requireRouted(t *testing.T, placement *tuple.Placement, parcels []command.P
 			return rest
 		}
 		for _, run := range parcel.Runs {
-			tupleBytes -= valueBytes(t, run.Tuples)
+			tupleBytes -= ValueBytes(t, run.Tuples)
 			run.Tuples = tuple.Rows(run.Tuples)
 			rest := run.Tuples
 			for range run.Count {
@@ -113,7 +114,7 @@ func requireRouted(t *testing.T, placement *tuple.Placement, parcels []command.P
 			}
 			require.Empty(t, rest)
 		}
-		updates -= operands(parcel.Updates)
+		updates -= Operands(parcel.Updates)
 		for _, u := range parcel.Updates {
 			require.Empty(t, requireFirstIsHome(u.Initial))
 		}
@@ -122,8 +123,8 @@ func requireRouted(t *testing.T, placement *tuple.Placement, parcels []command.P
 	require.Zero(t, updates)
 }
 
-// allParcels opens all of a command's effects.
-func allParcels(t *testing.T, c *command.Settle) []command.Parcel {
+// AllParcels opens all of a command's effects.
+func AllParcels(t *testing.T, c *command.Settle) []command.Parcel {
 	var parcels []command.Parcel
 	for _, message := range slices.Concat(c.Local, c.Messages) {
 		parcel, err := new(command.Opener).Open(&message)

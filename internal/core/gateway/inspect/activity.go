@@ -1,10 +1,11 @@
-package gateway
+package inspect
 
 import (
 	"cmp"
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/gateway/outlook"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/admin"
@@ -23,13 +24,13 @@ const checkedWorkers = 64
 const surveyTimeout = 300 * time.Millisecond
 
 // activities adds up what the shards report of the work on each bag.
-type activities map[queryKey]*command.Activity
+type activities map[kernel.QueryKey]*command.Activity
 
 // add takes a shard's report, which may be nil.
 func (all activities) add(report *command.Shown) {
 	for i := 0; report != nil && i < len(report.Activity); i++ {
 		part := &report.Activity[i]
-		key := queryKey{space: part.Space, pattern: string(part.Pattern)}
+		key := kernel.QueryKey{Space: part.Space, Pattern: string(part.Pattern)}
 		if all[key] == nil {
 			all[key] = new(command.Activity)
 		}
@@ -43,7 +44,7 @@ func (all activities) add(report *command.Shown) {
 
 // summarize fills in a bag's workers and lengths, and returns its oldest overdue jobs.
 func (all activities) summarize(bag *admin.Bag) (overdue []command.HeldJob) {
-	sum := all[queryKey{space: bag.Space, pattern: string(bag.Pattern)}]
+	sum := all[kernel.QueryKey{Space: bag.Space, Pattern: string(bag.Pattern)}]
 	if sum == nil {
 		return nil
 	}
@@ -68,7 +69,7 @@ func (all activities) summarize(bag *admin.Bag) (overdue []command.HeldJob) {
 
 // checked returns the workers of a bag to look for. Of a large fleet it takes a sample.
 func (all activities) checked(bag *admin.Bag) []uint64 {
-	if sum := all[queryKey{space: bag.Space, pattern: string(bag.Pattern)}]; sum != nil {
+	if sum := all[kernel.QueryKey{Space: bag.Space, Pattern: string(bag.Pattern)}]; sum != nil {
 		return sum.Clients[:min(len(sum.Clients), checkedWorkers)]
 	}
 	return nil
@@ -83,18 +84,18 @@ func (all activities) leaveOutGone(bag *admin.Bag, found *findings) {
 		}
 	}
 	if gone > 0 {
-		bag.Workers -= uint64(gone * len(all[queryKey{space: bag.Space, pattern: string(bag.Pattern)}].Clients) / len(checked))
+		bag.Workers -= uint64(gone * len(all[kernel.QueryKey{Space: bag.Space, Pattern: string(bag.Pattern)}].Clients) / len(checked))
 	}
 }
 
 // outlooks follow the bags that are worked on, from one listing to the next.
-type outlooks map[queryKey]outlook.Track
+type outlooks map[kernel.QueryKey]outlook.Track
 
 // estimate fills in the bags' times left, and returns the outlooks for the next listing.
 func (earlier outlooks) estimate(bags []admin.Bag, work activities, now time.Duration) outlooks {
 	next := outlooks{}
 	for i := range bags {
-		bag, key := &bags[i], queryKey{space: bags[i].Space, pattern: string(bags[i].Pattern)}
+		bag, key := &bags[i], kernel.QueryKey{Space: bags[i].Space, Pattern: string(bags[i].Pattern)}
 		if work[key] != nil {
 			next[key] = earlier[key].With(bag, now)
 			bag.LeftMillis = next[key].MillisLeft(bag, work[key])
@@ -105,7 +106,7 @@ func (earlier outlooks) estimate(bags []admin.Bag, work activities, now time.Dur
 
 // longest returns a bag's oldest claims if too few lengths are known to call any overdue, as after a restart.
 func (all activities) longest(bag *admin.Bag) []command.HeldJob {
-	sum := all[queryKey{space: bag.Space, pattern: string(bag.Pattern)}]
+	sum := all[kernel.QueryKey{Space: bag.Space, Pattern: string(bag.Pattern)}]
 	if sum == nil || sum.Lengths.From(0) >= enoughLengths {
 		return nil
 	}
@@ -132,12 +133,12 @@ func oldestFrom(jobs []command.HeldJob, bucket int) []command.HeldJob {
 }
 
 // completeBags adds to the shards' sums what only gateways know: who holds the overdue jobs, and how many requests wait.
-func (g *inspectRoom) completeBags(total *admin.Bags, work activities, asked admin.BagsQuery, done func()) {
+func (g *Room) completeBags(total *admin.Bags, work activities, asked admin.BagsQuery, done func()) {
 	q := question{Fleets: asked.Fleets}
 	overdue := make([][]command.HeldJob, len(total.Bags))
 	for i := range total.Bags {
 		signature, _ := tuple.MustParsePattern(total.Bags[i].Pattern).Signature()
-		if kept := g.cluster.View().Cap(total.Bags[i].Space, signature); kept.Keep > 0 {
+		if kept := g.Cluster.View().Cap(total.Bags[i].Space, signature); kept.Keep > 0 {
 			total.Bags[i].Cap = &admin.Cap{Keep: kept.Keep, Field: kept.Field, Lowest: kept.Lowest}
 		}
 		overdue[i] = append(work.summarize(&total.Bags[i]), work.longest(&total.Bags[i])...)
@@ -147,7 +148,7 @@ func (g *inspectRoom) completeBags(total *admin.Bags, work activities, asked adm
 	var uncertain []*admin.Blocked
 	for i := range total.Blocked {
 		row := &total.Blocked[i]
-		if row.AtLeast || row.OnlyReads || g.hasPool(queryKey{space: row.Space, pattern: string(row.Pattern)}) {
+		if row.AtLeast || row.OnlyReads || g.hasPool(kernel.QueryKey{Space: row.Space, Pattern: string(row.Pattern)}) {
 			uncertain, q.Patterns = append(uncertain, row), append(q.Patterns, *row)
 		}
 	}
@@ -175,7 +176,7 @@ func (g *inspectRoom) completeBags(total *admin.Bags, work activities, asked adm
 			}
 		}
 		if len(total.Missing) == 0 { // Sums over other shards say nothing of progress.
-			g.outlooks = g.outlooks.estimate(total.Bags, work, g.env.Now())
+			g.outlooks = g.outlooks.estimate(total.Bags, work, g.Env.Now())
 		}
 		done()
 	})

@@ -1,4 +1,4 @@
-package gateway
+package inspect
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/admin"
@@ -18,25 +19,25 @@ const inspectTimeout = time.Second
 
 // bagList adds up what the shards report of their bags.
 type bagList struct {
-	Request
-	room *inspectRoom
+	kernel.Request
+	room *Room
 }
 
-func (o *bagList) start() { o.inTurn(listing, o.askShards) }
+func (o *bagList) Start() { o.InTurn(kernel.Listing, o.askShards) }
 
 func (o *bagList) askShards() {
-	shards := o.gateway.cluster.View().Shards
+	shards := o.Gateway.Cluster.View().Shards
 	reports, work := map[uint32]*admin.Bags{}, activities{}
 	answer := sync.OnceFunc(func() {
-		o.withdrawCalls()
+		o.WithdrawCalls()
 		total := sumBags(reports, shards)
 		var asked admin.BagsQuery
 		_ = json.Unmarshal(o.Body, &asked) // It is optional.
-		o.room.completeBags(&total, work, asked, func() { o.replyJSON(total) })
+		o.room.completeBags(&total, work, asked, func() { o.ReplyJSON(total) })
 	})
 	inspect := &command.Inspect{}
 	for shard := range shards {
-		o.call(shard, inspect, func(a *command.Answer) {
+		o.Call(shard, inspect, func(a *command.Answer) {
 			if report := new(admin.Bags); json.Unmarshal(a.Body, report) == nil {
 				reports[shard] = report
 				work.add(a.Shown)
@@ -46,17 +47,17 @@ func (o *bagList) askShards() {
 			}
 		})
 	}
-	o.after(inspectTimeout, answer)
+	o.Later(inspectTimeout, answer)
 }
 
 // ListLedBags adds up the bags of the shards that this node leads, which takes no message to another. It calls done once.
-func (g *inspectRoom) ListLedBags(done func(admin.Bags)) {
-	shards, reports := g.cluster.View().Shards, map[uint32]*admin.Bags{}
+func (g *Room) ListLedBags(done func(admin.Bags)) {
+	shards, reports := g.Cluster.View().Shards, map[uint32]*admin.Bags{}
 	var calls []*link.Call
 	work := activities{}
 	answer := sync.OnceFunc(func() {
 		for _, call := range calls {
-			g.links.Withdraw(call, nil)
+			g.Links.Withdraw(call, nil)
 		}
 		total := sumBags(reports, shards)
 		for i := range total.Bags {
@@ -65,28 +66,28 @@ func (g *inspectRoom) ListLedBags(done func(admin.Bags)) {
 		done(total)
 	})
 	for shard := range shards {
-		if !g.links.Leads(shard) {
+		if !g.Links.Leads(shard) {
 			continue
 		}
-		calls = append(calls, g.call(shard, &command.Inspect{}, func(a *command.Answer) {
+		calls = append(calls, g.Call(shard, &command.Inspect{}, func(a *command.Answer) {
 			if report := new(admin.Bags); json.Unmarshal(a.Body, report) == nil {
 				reports[shard] = report
 				work.add(a.Shown)
 			}
 			if len(reports) == len(calls) {
-				g.after(0, answer)
+				g.Later(0, answer)
 			}
 		}))
 	}
 	if len(calls) == 0 {
 		answer()
 	}
-	g.after(inspectTimeout, answer)
+	g.Later(inspectTimeout, answer)
 }
 
 func sumBags(reports map[uint32]*admin.Bags, shards uint32) admin.Bags {
 	total := admin.Bags{Bags: []admin.Bag{}, Blocked: []admin.Blocked{}}
-	bags, blocked, loads := map[queryKey]admin.Bag{}, map[queryKey]admin.Blocked{}, map[admin.Load]bool{}
+	bags, blocked, loads := map[kernel.QueryKey]admin.Bag{}, map[kernel.QueryKey]admin.Blocked{}, map[admin.Load]bool{}
 	for shard := range shards {
 		report := reports[shard]
 		if report == nil {
@@ -97,7 +98,7 @@ func sumBags(reports map[uint32]*admin.Bags, shards uint32) admin.Bags {
 		total.Cut = total.Cut || report.Cut
 		total.Inserts, total.WakeUps = total.Inserts+report.Inserts, total.WakeUps+report.WakeUps
 		for _, bag := range report.Bags {
-			key := queryKey{space: bag.Space, pattern: string(bag.Pattern)}
+			key := kernel.QueryKey{Space: bag.Space, Pattern: string(bag.Pattern)}
 			sum := bags[key]
 			bag.Delayed, bag.Moved = bag.Delayed+sum.Delayed, bag.Moved+sum.Moved
 			bag.Waiting, bag.Claimed, bag.Done = bag.Waiting+sum.Waiting, bag.Claimed+sum.Claimed, bag.Done+sum.Done
@@ -116,7 +117,7 @@ func sumBags(reports map[uint32]*admin.Bags, shards uint32) admin.Bags {
 		}
 		// An open pattern waits on many shards at once, so the counts are not added.
 		for _, row := range report.Blocked {
-			key := queryKey{space: row.Space, pattern: string(row.Pattern)}
+			key := kernel.QueryKey{Space: row.Space, Pattern: string(row.Pattern)}
 			if other, spread := blocked[key]; spread {
 				row.Waiters, row.AtLeast, row.OnlyReads = max(row.Waiters, other.Waiters), true, row.OnlyReads && other.OnlyReads
 			}
@@ -137,9 +138,9 @@ func addCounts(sum, more map[uint8]uint64) map[uint8]uint64 {
 	return sum
 }
 
-func appendSorted[Row any](dst []Row, rows map[queryKey]Row) []Row {
-	for _, key := range slices.SortedFunc(maps.Keys(rows), func(a, b queryKey) int {
-		return cmp.Or(cmp.Compare(a.space, b.space), cmp.Compare(a.pattern, b.pattern))
+func appendSorted[Row any](dst []Row, rows map[kernel.QueryKey]Row) []Row {
+	for _, key := range slices.SortedFunc(maps.Keys(rows), func(a, b kernel.QueryKey) int {
+		return cmp.Or(cmp.Compare(a.Space, b.Space), cmp.Compare(a.Pattern, b.Pattern))
 	}) {
 		dst = append(dst, rows[key])
 	}

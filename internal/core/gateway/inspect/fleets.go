@@ -1,4 +1,4 @@
-package gateway
+package inspect
 
 import (
 	"maps"
@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -20,7 +21,7 @@ const mostFleets, mostLoopsOfClient, fleetPatternBytes = 256, 256, 512
 const frozenAfter = 80 * time.Second
 
 // fleets has the sums for each pattern.
-type fleets map[queryKey]*admin.SlotUse
+type fleets map[kernel.QueryKey]*admin.SlotUse
 
 // reportedLoop is a loop's last report, and the sums that include it.
 type reportedLoop struct {
@@ -38,12 +39,12 @@ func (l *reportedLoop) count(sign int64) {
 
 // of returns nil for a pattern that is not shown.
 func (f fleets) of(space uint64, pattern []byte) *admin.SlotUse {
-	key := queryKey{space: space, pattern: string(pattern[:min(len(pattern), fleetPatternBytes+1)])}
+	key := kernel.QueryKey{Space: space, Pattern: string(pattern[:min(len(pattern), fleetPatternBytes+1)])}
 	if f[key] != nil || len(pattern) > fleetPatternBytes {
 		return f[key]
 	}
 	if len(f) == mostFleets {
-		maps.DeleteFunc(f, func(_ queryKey, use *admin.SlotUse) bool { return use.Workers == 0 })
+		maps.DeleteFunc(f, func(_ kernel.QueryKey, use *admin.SlotUse) bool { return use.Workers == 0 })
 	}
 	if _, err := tuple.ParsePattern(pattern); err == nil && len(f) < mostFleets {
 		f[key] = new(admin.SlotUse)
@@ -51,9 +52,10 @@ func (f fleets) of(space uint64, pattern []byte) *admin.SlotUse {
 	return f[key]
 }
 
-func (g *inspectRoom) hearSlotReport(c *Client, r *wire.Request) {
+// HearSlotReport replaces a loop's last report of its slots.
+func (g *Room) HearSlotReport(c *kernel.Client, r *wire.Request) {
 	const steps = 1024 // Sums of such fractions are exact.
-	loop := reportedLoop{heardAt: g.env.Now()}
+	loop := reportedLoop{heardAt: g.Env.Now()}
 	if wire.Decode(r.Body, &loop.SlotReport) != nil || !(0 <= loop.Busy && loop.Busy <= loop.Slots && loop.Slots <= math.MaxUint32) {
 		return
 	}
@@ -81,11 +83,11 @@ func (g *inspectRoom) hearSlotReport(c *Client, r *wire.Request) {
 	loop.count(1)
 	g.loops[c] = append(g.loops[c], loop)
 	heardAt := loop.heardAt
-	g.after(frozenAfter, func() { g.freezeLoops(c, heardAt) })
+	g.Later(frozenAfter, func() { g.freezeLoops(c, heardAt) })
 }
 
 // freezeLoops takes the runs of the loops that have not reported since then for lost, and their slots for idle.
-func (g *inspectRoom) freezeLoops(c *Client, heardAt time.Duration) {
+func (g *Room) freezeLoops(c *kernel.Client, heardAt time.Duration) {
 	for i := range g.loops[c] {
 		if loop := &g.loops[c][i]; loop.heardAt == heardAt && loop.Busy > 0 {
 			lost := loop.RunningMillis + uint64(loop.Busy*float64(frozenAfter.Milliseconds()))
@@ -96,9 +98,9 @@ func (g *inspectRoom) freezeLoops(c *Client, heardAt time.Duration) {
 }
 
 // forgetLoops takes a closed connection's loops for dead, unless it was told to move. Then they report to another node.
-func (g *inspectRoom) forgetLoops(c *Client) {
+func (g *Room) forgetLoops(c *kernel.Client) {
 	for _, loop := range g.loops[c] {
-		if loop.count(-1); !c.wasSentAway() {
+		if loop.count(-1); !c.WasSentAway() {
 			loop.fleet.Add(admin.SlotUse{Left: 1, WastedMillis: loop.RunningMillis})
 		}
 	}
@@ -106,18 +108,18 @@ func (g *inspectRoom) forgetLoops(c *Client) {
 }
 
 // Fleets returns this gateway's share of each.
-func (g *inspectRoom) Fleets() []admin.Fleet {
-	own := map[queryKey]admin.Fleet{}
+func (g *Room) Fleets() []admin.Fleet {
+	own := map[kernel.QueryKey]admin.Fleet{}
 	for key, use := range g.fleets {
-		own[key] = admin.Fleet{Space: key.space, Pattern: []byte(key.pattern), SlotUse: *use}
+		own[key] = admin.Fleet{Space: key.Space, Pattern: []byte(key.Pattern), SlotUse: *use}
 	}
 	return appendSorted(nil, own)
 }
 
 func sumFleets(shares []admin.Fleet) []admin.Fleet {
-	sums := map[queryKey]admin.Fleet{}
+	sums := map[kernel.QueryKey]admin.Fleet{}
 	for _, share := range shares {
-		key := queryKey{space: share.Space, pattern: string(share.Pattern)}
+		key := kernel.QueryKey{Space: share.Space, Pattern: string(share.Pattern)}
 		share.Add(sums[key].SlotUse)
 		sums[key] = share
 	}

@@ -1,9 +1,10 @@
-package gateway
+package inspect
 
 import (
 	"cmp"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -15,10 +16,10 @@ const namingTimeout = time.Second
 
 // heldList fills one page with the claims on the shards of its walk.
 type heldList struct {
-	readOnly
-	room *inspectRoom
+	kernel.ReadOnly
+	room *Room
 	// The walk's shard is being listed, from after.
-	walk  walk
+	walk  kernel.Walk
 	after command.HeldCursor
 	page  wire.Reply
 	jobs  []command.HeldJob
@@ -27,11 +28,11 @@ type heldList struct {
 
 var errHeldCursor = errcode.New(errcode.Invalid, "the cursor does not come from a listing of this pattern's claims")
 
-func (o *heldList) check(*preparer) error {
+func (o *heldList) Validate(*kernel.Preparer) error {
 	if o.Area != wire.Waiting {
 		return errcode.New(errcode.Invalid, "this operation cannot use area %d", o.Area)
 	}
-	if cursor, ok := o.walk.check(&o.Request); !ok || !o.resumeAt(cursor) {
+	if cursor, ok := o.walk.Check(&o.Request); !ok || !o.resumeAt(cursor) {
 		return errHeldCursor
 	}
 	return nil
@@ -43,11 +44,11 @@ func (o *heldList) resumeAt(cursor []byte) bool {
 	return len(cursor) == 0 || wire.Decode(cursor, &o.after) == nil
 }
 
-func (o *heldList) start() { o.inTurn(largePage, o.findPage) }
+func (o *heldList) Start() { o.InTurn(kernel.LargePage, o.findPage) }
 
 func (o *heldList) findPage() {
-	o.endBy = o.gateway.env.Now() + longestPage
-	o.walk.start(errHeldCursor, o.askShard)
+	o.endBy = o.Gateway.Env.Now() + kernel.LongestPage
+	o.walk.Start(errHeldCursor, o.askShard)
 }
 
 func (o *heldList) jobsLeft() uint32 {
@@ -55,9 +56,9 @@ func (o *heldList) jobsLeft() uint32 {
 }
 
 func (o *heldList) askShard() {
-	o.call(o.walk.shard, &command.Held{Query: o.query(), After: o.after, Max: o.jobsLeft()}, func(a *command.Answer) {
+	o.Call(o.walk.Shard, &command.Held{Query: o.Query(), After: o.after, Max: o.jobsLeft()}, func(a *command.Answer) {
 		if a.Outcome.Status != command.Done {
-			o.conclude(0, &a.Outcome)
+			o.Conclude(0, &a.Outcome)
 			return
 		}
 		o.page.Tuples, o.jobs = append(o.page.Tuples, a.Outcome.Tuples...), append(o.jobs, a.Shown.Held...)
@@ -66,9 +67,9 @@ func (o *heldList) askShard() {
 			return
 		}
 		wasEmpty := len(a.Shown.Held) == 0
-		o.walk.step(a, func(more bool) {
+		o.walk.Step(a, func(more bool) {
 			if more && wasEmpty && len(o.jobs) == 0 {
-				o.walk.skipEmpty(&command.Held{Query: o.query()}, func() { o.goOn(nil, true) })
+				o.walk.SkipEmpty(&command.Held{Query: o.Query()}, func() { o.goOn(nil, true) })
 			} else {
 				o.goOn(nil, more)
 			}
@@ -80,8 +81,8 @@ func (o *heldList) goOn(cursor []byte, more bool) {
 	switch {
 	case !more:
 		o.nameWorkers()
-	case o.jobsLeft() == 0 || len(o.page.Tuples) >= limits.BatchBytes || o.gateway.env.Now() >= o.endBy:
-		o.page.Cursor = clientCursor(o.walk.shard, cursor)
+	case o.jobsLeft() == 0 || len(o.page.Tuples) >= limits.BatchBytes || o.Gateway.Env.Now() >= o.endBy:
+		o.page.Cursor = kernel.ClientCursor(o.walk.Shard, cursor)
 		o.nameWorkers()
 	default:
 		o.askShard()
@@ -95,7 +96,7 @@ func (o *heldList) nameWorkers() {
 			o.page.Held = append(o.page.Held, found.describe(job.Holding, job.Client))
 		}
 		o.page.Space, o.page.Count = o.Space, uint64(len(o.jobs))
-		o.reply(&o.page)
+		o.Reply(&o.page)
 	})
 }
 

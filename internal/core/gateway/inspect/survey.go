@@ -1,4 +1,4 @@
-package gateway
+package inspect
 
 import (
 	"encoding/json"
@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -97,7 +98,7 @@ type survey struct {
 }
 
 // survey asks every gateway. It calls done once, when nothing more is to be learnt or after maxWait.
-func (g *inspectRoom) survey(q question, maxWait time.Duration, done func(*findings)) {
+func (g *Room) survey(q question, maxWait time.Duration, done func(*findings)) {
 	slices.Sort(q.Clients)
 	q.Clients = slices.Compact(q.Clients)
 	s := &survey{question: q, found: g.look(&q), done: done}
@@ -105,10 +106,10 @@ func (g *inspectRoom) survey(q question, maxWait time.Duration, done func(*findi
 		done(&s.found)
 		return
 	}
-	nodes, all := g.cluster.View().ClientNodes()
-	s.silent = slices.DeleteFunc(slices.Clone(nodes), func(node topology.NodeID) bool { return node == g.cluster.Self() })
+	nodes, all := g.Cluster.View().ClientNodes()
+	s.silent = slices.DeleteFunc(slices.Clone(nodes), func(node topology.NodeID) bool { return node == g.Cluster.Self() })
 	s.found.isWhole = all
-	id := g.env.Random()
+	id := g.Env.Random()
 	g.surveys[id] = s
 	if len(s.silent) == 0 {
 		g.endSurvey(id)
@@ -116,9 +117,9 @@ func (g *inspectRoom) survey(q question, maxWait time.Duration, done func(*findi
 	}
 	memo, _ := json.Marshal(surveyMemo{ID: id, Question: &q}) // plain data
 	for _, node := range s.silent {
-		g.links.SendMemo(node, memo)
+		g.Links.SendMemo(node, memo)
 	}
-	g.after(maxWait, func() { g.endSurvey(id) })
+	g.Later(maxWait, func() { g.endSurvey(id) })
 }
 
 // isSettled reports whether the answers that are still to come could add nothing.
@@ -126,7 +127,7 @@ func (s *survey) isSettled() bool {
 	return len(s.Patterns) == 0 && !s.Fleets && !slices.ContainsFunc(s.Clients, func(id uint64) bool { return s.found.Workers[id].Connections == 0 })
 }
 
-func (g *inspectRoom) endSurvey(id uint64) {
+func (g *Room) endSurvey(id uint64) {
 	if s := g.surveys[id]; s != nil {
 		delete(g.surveys, id)
 		s.found.isWhole = s.found.isWhole && len(s.silent) == 0
@@ -135,14 +136,15 @@ func (g *inspectRoom) endSurvey(id uint64) {
 	}
 }
 
-func (g *inspectRoom) receiveMemo(from topology.NodeID, encoded []byte) {
+// ReceiveMemo takes another gateway's question, or its answer to one from here.
+func (g *Room) ReceiveMemo(from topology.NodeID, encoded []byte) {
 	var memo surveyMemo
 	if json.Unmarshal(encoded, &memo) != nil {
 		return
 	}
 	if memo.Question != nil {
 		answer, _ := json.Marshal(surveyMemo{ID: memo.ID, Findings: g.look(memo.Question)}) // plain data
-		g.links.SendMemo(from, answer)
+		g.Links.SendMemo(from, answer)
 		return
 	}
 	s := g.surveys[memo.ID]
@@ -162,7 +164,7 @@ func (g *inspectRoom) receiveMemo(from topology.NodeID, encoded []byte) {
 }
 
 // look answers a question for this gateway's own clients.
-func (g *inspectRoom) look(q *question) findings {
+func (g *Room) look(q *question) findings {
 	found := findings{Workers: map[uint64]knownClient{}}
 	if q.Fleets {
 		found.Fleets = g.Fleets()
@@ -172,16 +174,16 @@ func (g *inspectRoom) look(q *question) findings {
 			found.Workers[id] = *w
 		}
 	}
-	waiters := map[queryKey]uint64{}
+	waiters := map[kernel.QueryKey]uint64{}
 	if len(q.Patterns) > 0 {
-		for r := range g.running {
-			if r.route != nil && (r.Op == wire.OpRd || r.Op == wire.OpIn || r.Op == wire.OpClaim) {
-				waiters[r.queryKey()]++
+		for r := range g.Running {
+			if r.Route != nil && (r.Op == wire.OpRd || r.Op == wire.OpIn || r.Op == wire.OpClaim) {
+				waiters[r.QueryKey()]++
 			}
 		}
 	}
 	for _, row := range q.Patterns {
-		found.Waiters = append(found.Waiters, waiters[queryKey{space: row.Space, pattern: string(row.Pattern)}])
+		found.Waiters = append(found.Waiters, waiters[kernel.QueryKey{Space: row.Space, Pattern: string(row.Pattern)}])
 	}
 	return found
 }
@@ -193,8 +195,8 @@ func (f *findings) describe(claim wire.Holding, client uint64) wire.Holding {
 	return claim
 }
 
-// findHosts calls done with the hosts of those clients that some node knows.
-func (g *inspectRoom) findHosts(clients []uint64, done func(map[uint64]string)) {
+// FindHosts calls done with the hosts of those clients that some node knows.
+func (g *Room) FindHosts(clients []uint64, done func(map[uint64]string)) {
 	g.survey(question{Clients: clients}, surveyTimeout, func(found *findings) {
 		hosts := map[uint64]string{}
 		for client, known := range found.Workers {
@@ -204,5 +206,5 @@ func (g *inspectRoom) findHosts(clients []uint64, done func(map[uint64]string)) 
 	})
 }
 
-// hostOf returns the host of a client that is connected here.
-func (g *inspectRoom) hostOf(client uint64) string { return g.directory.workers[client].Host }
+// HostOf returns the host of a client that is connected here.
+func (g *Room) HostOf(client uint64) string { return g.directory.workers[client].Host }

@@ -1,6 +1,7 @@
-package gateway
+package kernel
 
 import (
+	"github.com/shardline/shardline/internal/core/gateway/memory"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -15,14 +16,15 @@ import (
 // log unless it is a first copy, and an open one only where a cancel would end it too.
 
 // A waiting request holds about this many copies of its pattern, and of its other bytes.
-const patternCopies, otherCopies = 8, 3
+const PatternCopies, otherCopies = 8, 3
 
-var errCrowded = errcode.New(errcode.Overloaded,
+// ErrCrowded refuses a request that there is no memory for.
+var ErrCrowded = errcode.New(errcode.Overloaded,
 	"waiting requests fill their share of a node's memory; try again later, wait on fewer patterns, or raise --memory")
 
 // heldBytes is what a request counts for while it runs. It is 0 for one that waits for no match and makes no search.
 func (r *Request) heldBytes() int {
-	if r.route == nil || r.Op == wire.OpFinish || r.Op == wire.OpSettle || r.Op == wire.OpUndo || r.Op == wire.OpAcknowledge {
+	if r.Route == nil || r.Op == wire.OpFinish || r.Op == wire.OpSettle || r.Op == wire.OpUndo || r.Op == wire.OpAcknowledge {
 		return 0
 	}
 	if r.Op == wire.OpUpdate && len(r.Updates[0].Initial) > 0 {
@@ -37,7 +39,7 @@ func (r *Request) heldBytes() int {
 			size += len(template)
 		}
 	}
-	return requestBytes + patternCopies*len(r.text) + otherCopies*size + 4*r.span.Len()
+	return memory.RequestBytes + PatternCopies*len(r.Text) + otherCopies*size + 4*r.Span.Len()
 }
 
 // admit charges a request and starts it, or refuses it. One that comes cancelled waits for no match, and cannot be refused.
@@ -47,19 +49,19 @@ func (c *Client) admit(r *Request) {
 		c.charge(r)
 	}
 	if r.charge > 0 {
-		r.unwelcome = r.lackOfRoom()
+		r.Unwelcome = r.lackOfRoom()
 	}
 	switch {
-	case r.unwelcome == nil:
-		r.operation.start()
+	case r.Unwelcome == nil:
+		r.operation.Start()
 	case !r.Op.Writes(), r.isFirstCopy && r.isClosable():
-		r.fail(r.unwelcome)
-	case r.Op == wire.OpUpdate && r.client.resends && r.gateway.links.IsStuck(r.span.Home()):
-		r.standBy(r.span.Home(), &command.Standby{})
+		r.Fail(r.Unwelcome)
+	case r.Op == wire.OpUpdate && r.Client.resends && r.Gateway.Links.IsStuck(r.Span.Home()):
+		r.StandBy(r.Span.Home(), &command.Standby{})
 	case r.isClosable():
 		r.refuseByLog()
 	default: // An open take gives up where it would otherwise wait.
-		r.operation.start()
+		r.operation.Start()
 	}
 }
 
@@ -73,7 +75,7 @@ func (c *Client) addCharge(bytes int) {
 	if c.isHeavy() {
 		g.heavyClients--
 	}
-	c.charged, g.requests.used = c.charged+bytes, g.requests.used+bytes
+	c.charged, g.requests.Used = c.charged+bytes, g.requests.Used+bytes
 	if c.isHeavy() {
 		g.heavyClients++
 	}
@@ -84,25 +86,25 @@ func (c *Client) isHeavy() bool { return c.charged > limits.ClientMemoryBytes }
 
 // refund undoes charge.
 func (r *Request) refund() {
-	r.client.addCharge(-r.charge)
+	r.Client.addCharge(-r.charge)
 	r.charge = 0
 	r.weigh(0)
 }
 
 // lackOfRoom returns why a request that has just been charged cannot stay, or nil.
 func (r *Request) lackOfRoom() error {
-	g := r.gateway
+	g := r.Gateway
 	switch {
-	case !r.client.isHeavy():
+	case !r.Client.isHeavy():
 		return nil
-	case g.requests.used-r.charge >= g.requests.limit && !r.client.isWithinItsPart():
+	case g.requests.Used-r.charge >= g.requests.Limit && !r.Client.isWithinItsPart():
 		// In an overload the share is full of new takes, which must not cost the jobs that have begun their reads.
-		isLikelyBrief := r.probes() || r.Op == wire.OpRd && g.links.HeldCalls() > 0
-		if isBrief := isLikelyBrief && r.span.IsDirected() && r.charge <= 2*requestBytes && g.requests.used <= 2*g.requests.limit; !isBrief {
-			return errCrowded
+		isLikelyBrief := r.IsProbe() || r.Op == wire.OpRd && g.Links.HeldCalls() > 0
+		if isBrief := isLikelyBrief && r.Span.IsDirected() && r.charge <= 2*memory.RequestBytes && g.requests.Used <= 2*g.requests.Limit; !isBrief {
+			return ErrCrowded
 		}
-	case g.places.isQueueFull() && !r.isNarrow() && (r.Op == wire.OpIn || r.Op == wire.OpRd) && !g.rooms.isAwaited(r.queryKey()):
-		return errCrowded
+	case g.Places.IsQueueFull() && !r.IsNarrow() && (r.Op == wire.OpIn || r.Op == wire.OpRd) && !g.rooms.IsAwaited(r.QueryKey()):
+		return ErrCrowded
 	}
 	return nil
 }
@@ -111,13 +113,13 @@ func (r *Request) lackOfRoom() error {
 // Only heavy clients count, or thousands of idle ones would leave no part to anyone. Such parts stop at four times the share.
 func (c *Client) isWithinItsPart() bool {
 	g := c.gateway
-	return c.charged*g.heavyClients <= g.requests.limit && g.requests.used <= 4*g.requests.limit
+	return c.charged*g.heavyClients <= g.requests.Limit && g.requests.Used <= 4*g.requests.Limit
 }
 
-// isClosable reports whether one Close on the request's shard decides it.
+// IsClosable reports whether one Close on the request's shard decides it.
 func (r *Request) isClosable() bool {
-	o, ok := r.operation.(homeWrite)
-	return ok && o.isClosable()
+	o, ok := r.operation.(HomeWrite)
+	return ok && o.IsClosable()
 }
 
 // loggedRefusal stands in for a directed take or update that there is no room for. It keeps none of the request's frame.
@@ -129,25 +131,25 @@ type loggedRefusal struct {
 }
 
 func (r *Request) refuseByLog() {
-	o := &loggedRefusal{shard: r.span.Home(), digests: r.KnownDigests()}
-	r.handOver(bind(o, &wire.Request{Op: r.Op, Slot: r.Slot, Seq: r.Seq, Stamp: r.Stamp, Space: r.Space, Name: r.Name, Lease: r.Lease}))
+	o := &loggedRefusal{shard: r.Span.Home(), digests: r.KnownDigests()}
+	r.HandOver(Bind(o, &wire.Request{Op: r.Op, Slot: r.Slot, Seq: r.Seq, Stamp: r.Stamp, Space: r.Space, Name: r.Name, Lease: r.Lease}))
 }
 
-func (o *loggedRefusal) start() {
+func (o *loggedRefusal) Start() {
 	o.digest, o.digests = o.digests[0], o.digests[1:]
-	o.callWrite(o.shard, &command.Close{Request: o.identity(), Ending: command.Refused}, func(a *command.Answer) {
+	o.CallWrite(o.shard, &command.Close{Request: o.Identity(), Ending: command.Refused}, func(a *command.Answer) {
 		switch code := errcode.Code(a.Outcome.Code); {
 		case code == errcode.IDMismatch && len(o.digests) > 0:
-			o.start()
+			o.Start()
 		case a.Outcome.Status == command.Wide:
-			o.fail(errcode.New(errcode.OutcomeUnknown, "the node had no room to look up this request's earlier attempts; repeat it with the same ID"))
+			o.Fail(errcode.New(errcode.OutcomeUnknown, "the node had no room to look up this request's earlier attempts; repeat it with the same ID"))
 		case code == errcode.Overloaded, a.Outcome.Status == command.Cancelled && !o.Cancel:
-			o.fail(errCrowded)
+			o.Fail(ErrCrowded)
 		default:
 			if o.Op == wire.OpIn || o.Op == wire.OpInp || o.Op == wire.OpUpdate {
-				o.noteHaul(o.shard, &a.Outcome)
+				o.NoteHaul(o.shard, &a.Outcome)
 			}
-			o.conclude(o.shard, &a.Outcome)
+			o.Conclude(o.shard, &a.Outcome)
 		}
 	})
 }

@@ -1,4 +1,4 @@
-package gateway
+package kernel
 
 import (
 	"maps"
@@ -69,14 +69,14 @@ func (b *Balancer) Relocate(relocations []topology.Relocation) {
 	crowds := map[topology.Machine][]*Client{}
 	b.eachListener(func(c *Client) {
 		if !c.roamer.asked {
-			crowds[c.roamer.machine] = shuffleIn(crowds[c.roamer.machine], c, b.gateway.env.Random())
+			crowds[c.roamer.machine] = shuffleIn(crowds[c.roamer.machine], c, b.gateway.Env.Random())
 		}
 	})
 	b.moves = nil
 	for _, r := range relocations {
 		for _, c := range takeSome(crowds, r.Crowd) {
 			// In order, all gateways would send their first clients to the same one.
-			b.moves = shuffleIn(b.moves, move{c, r.To}, b.gateway.env.Random())
+			b.moves = shuffleIn(b.moves, move{c, r.To}, b.gateway.Env.Random())
 		}
 	}
 	b.gateway.noteRush(b.moves)
@@ -99,19 +99,19 @@ func takeSome(crowds map[topology.Machine][]*Client, wanted topology.Crowd) []*C
 
 // Tick gives the advice that is due, and now and then calls report.
 func (b *Balancer) Tick(report func(topology.Census)) {
-	view := b.gateway.cluster.View()
+	view := b.gateway.Cluster.View()
 	if view == nil {
 		return
 	}
-	elapsed := max(b.gateway.env.Now()-b.tickedAt, env.TickInterval)
-	b.tickedAt = b.gateway.env.Now()
+	elapsed := max(b.gateway.Env.Now()-b.tickedAt, env.TickInterval)
+	b.tickedAt = b.gateway.Env.Now()
 	for range min(len(b.moves), int(elapsed/moveGap)) {
 		m := b.moves[0]
 		b.moves, b.moved, m.client.roamer.asked = b.moves[1:], true, true
 		m.client.advise(&wire.Reply{Addrs: []string{m.to}, Redirect: true})
 	}
 	for range min(len(b.news), newsPerTick) {
-		b.news[0].advise(&wire.Reply{Addrs: view.SomeGateways(b.gateway.env.Random())})
+		b.news[0].advise(&wire.Reply{Addrs: view.SomeGateways(b.gateway.Env.Random())})
 		b.news = b.news[1:]
 	}
 	b.ticks++
@@ -143,12 +143,12 @@ func (b *Balancer) census() topology.Census {
 // advise sends a reply that answers no request.
 func (c *Client) advise(reply *wire.Reply) {
 	if reply.Redirect {
-		c.expectMove()
+		c.ExpectMove()
 	}
-	if c.isOpen() && len(reply.Addrs) > 0 {
+	if c.IsOpen() && len(reply.Addrs) > 0 {
 		c.send(&wire.Request{}, reply)
 	}
 }
 
-// expectMove keeps the hang-up of a client that has been redirected from counting as its death.
-func (c *Client) expectMove() { c.mayLeaveUntil = c.gateway.env.Now() + followsAdviceWithin }
+// ExpectMove keeps the hang-up of a client that has been redirected from counting as its death.
+func (c *Client) ExpectMove() { c.mayLeaveUntil = c.gateway.Env.Now() + followsAdviceWithin }

@@ -1,4 +1,4 @@
-package gateway
+package kernel
 
 import "github.com/shardline/shardline/internal/protocol/wire"
 

@@ -1,10 +1,11 @@
-package gateway
+package kernel
 
 import (
 	"container/list"
 	"time"
 	"unique"
 
+	"github.com/shardline/shardline/internal/core/gateway/leases"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -26,13 +27,14 @@ type Client struct {
 	charged int
 	// waiting are the costly requests that have yet to have their turn.
 	waiting [costlyKinds][]waitingRequest
-	// hauls are the slots' latest requests, if those were open takes with large answers.
+	// hauls are the slots' latest requests, if their shards keep large answers for them. See hauls.go.
 	hauls map[uint32]haul
 	// version is the cluster version that the client has been told.
 	version uint32
-	// toldToken is the last that a reply has brought it. See passesOverHome.
+	// toldToken is the last proof of wide bags that a reply has brought it. See PassesOverHome.
 	toldToken uint64
-	roamer    roamer
+	// roamer says whether it follows advice to move.
+	roamer roamer
 	// hasClaimed is set once the client has had a job on this connection, and hasFinished once it has finished one.
 	hasClaimed, hasFinished bool
 	// isOperator is its Hello's Operator.
@@ -40,14 +42,14 @@ type Client struct {
 	// resends is its Hello's Resends, and isLost is set by Lose.
 	resends, isLost bool
 	// holder has its claims.
-	holder holder
+	holder leases.Holder
 	// mayLeaveUntil is how long a hang-up counts as the move that it was last told to make.
 	mayLeaveUntil, closedAt time.Duration
 }
 
 // Connect admits a client. If it is refused, the Welcome has a Code and there is no Client.
 func (g *Gateway) Connect(conn Conn, hello *wire.Hello) (*Client, wire.Welcome) {
-	view := g.cluster.View()
+	view := g.Cluster.View()
 	var refusal *errcode.Error
 	switch {
 	case hello.Version != wire.Version:
@@ -61,41 +63,41 @@ func (g *Gateway) Connect(conn Conn, hello *wire.Hello) (*Client, wire.Welcome) 
 	case hello.ClusterVersion > view.ClusterVersion:
 		refusal = errcode.New(errcode.Unavailable, "this node has yet to learn of cluster version %d", hello.ClusterVersion)
 	default:
-		refusal = g.leases.listRefusal(hello.Claims)
+		refusal = g.Leases.ListRefusal(hello.Claims)
 	}
 	if refusal != nil {
 		return nil, wire.Welcome{Version: wire.Version, Code: string(refusal.Code), Message: refusal.Message}
 	}
 	c := &Client{gateway: g, conn: conn, id: hello.Client, token: unique.Make(hello.Token), version: view.ClusterVersion, roamer: newRoamer(hello)}
 	c.place, c.hasClaimed, c.isOperator = g.clients.PushBack(c), len(hello.Claims) > 0, hello.Operator
-	c.resends, c.holder = hello.Resends, newHolder(c, hello)
-	g.rooms.connected(hello)
+	c.resends, c.holder = hello.Resends, leases.NewHolder(c, hello)
+	g.rooms.Connected(hello)
 	g.Stats.Clients++
-	g.leases.resumeClaims(&c.holder, hello.Claims)
+	g.Leases.ResumeClaims(&c.holder, hello.Claims)
 	welcome := wire.Welcome{
-		Version: wire.Version, Cluster: view.ClusterID, Client: c.id, ClusterVersion: view.ClusterVersion, Stamp: g.links.Clock.Now(),
-		Addrs: view.SomeGateways(g.env.Random()), Redirect: view.Redirects(g.cluster.Self()), Shards: view.Shards,
+		Version: wire.Version, Cluster: view.ClusterID, Client: c.id, ClusterVersion: view.ClusterVersion, Stamp: g.Links.Clock.Now(),
+		Addrs: view.SomeGateways(g.Env.Random()), Redirect: view.Redirects(g.Cluster.Self()), Shards: view.Shards,
 	}
 	if g.passOn(hello, &welcome); welcome.Redirect {
-		c.expectMove()
+		c.ExpectMove()
 	}
 	return c, welcome
 }
 
 // Handle starts a request, or takes in a repeat of one that is running.
 func (c *Client) Handle(r *Request) {
-	if !c.isOpen() {
+	if !c.IsOpen() {
 		return
 	}
-	r.client, r.gateway = c, c.gateway
+	r.Client, r.Gateway = c, c.gateway
 	switch r.operation.(type) {
 	case *ping, *refusal:
-		r.operation.start()
+		r.operation.Start()
 		return
 	}
 	if c.isOperator && (r.Op != wire.OpAdmin || !admin.IsNodeCommand(r.Name)) {
-		if restoring := c.gateway.cluster.View().Restoring; restoring != nil {
-			c.send(r.Request, errorReply(restoring))
+		if restoring := c.gateway.Cluster.View().Restoring; restoring != nil {
+			c.send(r.Request, ErrorReply(restoring))
 			return
 		}
 	}
@@ -110,7 +112,7 @@ func (c *Client) Handle(r *Request) {
 	case last.Seq > r.Seq:
 		return
 	default:
-		last.end()
+		last.End()
 	}
 	c.noteCopy(r)
 	c.acknowledgeHaul(r)
@@ -120,22 +122,22 @@ func (c *Client) Handle(r *Request) {
 
 // run starts a request in its slot, which is free.
 func (c *Client) run(r *Request) {
-	r.client, r.gateway, r.began = c, c.gateway, c.gateway.env.Now()
+	r.Client, r.Gateway, r.began = c, c.gateway, c.gateway.Env.Now()
 	c.running[r.Slot] = r
 	switch {
 	case r.Cancel && !r.Op.Writes() && r.Op != wire.OpAdmin:
-		r.timeOut()
-	case r.Cancel && r.changesSetting():
-		r.operation.cancel()
-	case r.Op.Writes() && r.Op != wire.OpUndo && r.Stamp > c.gateway.latestStamp():
+		r.TimeOut()
+	case r.Cancel && r.ChangesSetting():
+		r.operation.OnCancel()
+	case r.Op.Writes() && r.Op != wire.OpUndo && r.Stamp > c.gateway.LatestStamp():
 		r.checkClock()
 	default:
 		c.admit(r)
 	}
 }
 
-// isOpen reports whether the client is still connected.
-func (c *Client) isOpen() bool { return c.place != nil }
+// IsOpen reports whether the client is still connected.
+func (c *Client) IsOpen() bool { return c.place != nil }
 
 // ID is the one in the client's Hello.
 func (c *Client) ID() uint64 { return c.id }
@@ -157,20 +159,20 @@ func (c *Client) NoteFinished() { c.hasFinished = true }
 
 // Close drops the client's waiters. Its claims run out unless it reconnects.
 func (c *Client) Close() {
-	if !c.isOpen() {
+	if !c.IsOpen() {
 		return
 	}
 	c.gateway.clients.Remove(c.place)
 	c.gateway.Stats.Clients--
-	c.place, c.closedAt = nil, c.gateway.env.Now()
+	c.place, c.closedAt = nil, c.gateway.Env.Now()
 	for _, r := range c.running {
 		if r != nil {
-			r.end()
+			r.End()
 		}
 	}
 	c.conn, c.running = nil, nil
-	c.gateway.leases.closeHoldings(&c.holder)
-	c.gateway.rooms.closed(c)
+	c.gateway.Leases.Close(&c.holder)
+	c.gateway.rooms.Closed(c)
 }
 
 func (c *Client) send(r *wire.Request, reply *wire.Reply) {
@@ -178,17 +180,18 @@ func (c *Client) send(r *wire.Request, reply *wire.Reply) {
 	g := c.gateway
 	g.reply = *reply
 	g.reply.Slot, g.reply.Seq, g.reply.Token = r.Slot, r.Seq, c.tokenFor(r, reply)
-	if version := g.clusterVersion(); version > c.version {
+	if version := g.ClusterVersion(); version > c.version {
 		c.version, g.reply.ClusterVersion = version, version
 	}
 	if reply.Code != "" {
 		g.Stats.Errors++
-		g.reply.Stamp = g.links.Clock.Now()
+		g.reply.Stamp = g.Links.Clock.Now()
 	}
 	c.conn.Reply(r, &g.reply)
 }
 
-func errorReply(err error) *wire.Reply {
+// ErrorReply returns the reply that carries an error.
+func ErrorReply(err error) *wire.Reply {
 	known := errcode.From(err)
 	return &wire.Reply{Code: string(known.Code), Message: known.Message}
 }
@@ -196,29 +199,29 @@ func errorReply(err error) *wire.Reply {
 const (
 	// A shard that is silent for longer than an election takes is out of this node's
 	// reach. If no node is heard from at all, there is less to wait for.
-	unreachableAfter = 1500 * time.Millisecond
+	UnreachableAfter = 1500 * time.Millisecond
 	isolatedAfter    = 500 * time.Millisecond
-	moveEvery        = 200 * time.Millisecond
-	// leavesWithin is more than the libraries' longest pause before they follow a move.
-	leavesWithin = 3 * time.Second
+	MoveEvery        = 200 * time.Millisecond
+	// LeavesWithin is more than the libraries' longest pause before they follow a move.
+	LeavesWithin = 3 * time.Second
 	// followsAdviceWithin adds the time that the libraries give the advised node to answer.
-	followsAdviceWithin = leavesWithin + 5*time.Second
+	followsAdviceWithin = LeavesWithin + 5*time.Second
 )
 
-// moveClients sends elsewhere the clients that another node may serve better.
-func (g *Gateway) moveClients() {
+// MoveClients sends elsewhere the clients that another node may serve better.
+func (g *Gateway) MoveClients() {
 	g.moveStuckClients()
 	g.moveAStandby()
 }
 
 // moveStuckClients sends elsewhere the clients that need a shard out of this node's reach.
 func (g *Gateway) moveStuckClients() {
-	now, maxWait := g.env.Now(), unreachableAfter
+	now, maxWait := g.Env.Now(), UnreachableAfter
 	if g.isIsolated() {
 		maxWait = isolatedAfter / 2
 	}
-	maxWait *= g.cluster.View().TimeoutScale()
-	if now-g.movedAt >= moveEvery && g.links.LongestSilence() >= maxWait {
+	maxWait *= g.Cluster.View().TimeoutScale()
+	if now-g.movedAt >= MoveEvery && g.Links.LongestSilence() >= maxWait {
 		g.moveClientsStuckFor(maxWait)
 	}
 }
@@ -227,18 +230,18 @@ func (g *Gateway) moveStuckClients() {
 func (g *Gateway) MoveWaitingClients() { g.moveClientsStuckFor(0) }
 
 func (g *Gateway) moveClientsStuckFor(maxWait time.Duration) {
-	now := g.env.Now()
+	now := g.Env.Now()
 	g.movedAt = now
 	var asked uint32 // A search for a stuck shard ends with the one that it finds.
 	stuck := func(shard uint32) bool {
 		asked = shard
-		return g.links.Silence(shard) >= maxWait
+		return g.Links.Silence(shard) >= maxWait
 	}
 	for place := g.clients.Front(); place != nil; place = place.Next() {
 		c := place.Value.(*Client)
 		for _, r := range c.running {
 			if r != nil && now-r.began >= maxWait && r.waitsFor(stuck) {
-				r.began = now + unreachableAfter
+				r.began = now + UnreachableAfter
 				r.suggestMove(asked)
 				break
 			}

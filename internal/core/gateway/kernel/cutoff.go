@@ -1,4 +1,4 @@
-package gateway
+package kernel
 
 import (
 	"slices"
@@ -14,7 +14,7 @@ import (
 // down too, so a request that the shards within reach can serve goes on.
 
 // cutOffAfter is the silence of a shard after which the catalog is tried.
-const cutOffAfter = 2 * unreachableAfter
+const cutOffAfter = 2 * UnreachableAfter
 
 type cutOffWatch struct {
 	// clients are those that are told, and may have closed.
@@ -27,17 +27,18 @@ type cutOffWatch struct {
 // stranded on this node gets a reply with both Move and a Code, which does not end it.
 func (c *Client) TellOfCutOff() {
 	w := &c.gateway.cutOff
-	w.clients = append(slices.DeleteFunc(w.clients, func(c *Client) bool { return !c.isOpen() }), c)
+	w.clients = append(slices.DeleteFunc(w.clients, func(c *Client) bool { return !c.IsOpen() }), c)
 }
 
-func (g *Gateway) watchForCutOff() {
+// WatchForCutOff tells the clients that cannot move of their stranded requests, if the catalog is out of reach too.
+func (g *Gateway) WatchForCutOff() {
 	w := &g.cutOff
-	if len(w.clients) == 0 || w.asking || g.env.Now() < w.nextAt || g.links.LongestSilence() < g.cutOffAfter() {
+	if len(w.clients) == 0 || w.asking || g.Env.Now() < w.nextAt || g.Links.LongestSilence() < g.cutOffAfter() {
 		return
 	}
 	w.asking = true
-	g.cluster.Sync(func(err error) {
-		w.asking, w.nextAt = false, g.env.Now()+unreachableAfter
+	g.Cluster.Sync(func(err error) {
+		w.asking, w.nextAt = false, g.Env.Now()+UnreachableAfter
 		if err == nil {
 			return
 		}
@@ -51,23 +52,23 @@ func (g *Gateway) watchForCutOff() {
 	})
 }
 
-func (g *Gateway) cutOffAfter() time.Duration { return cutOffAfter * g.cluster.View().TimeoutScale() }
+func (g *Gateway) cutOffAfter() time.Duration { return cutOffAfter * g.Cluster.View().TimeoutScale() }
 
 // isStranded reports whether the request needs a silent shard. One that any of several shards
 // can serve stays while this node reaches most of those that it has asked, as no other node could reach more.
 func (r *Request) isStranded() bool {
-	links, after := r.gateway.links, r.gateway.cutOffAfter()
+	links, after := r.Gateway.Links, r.Gateway.cutOffAfter()
 	isSilent := func(shard uint32) bool { return links.Silence(shard) >= after }
-	if _, ok := r.operation.(openRequest); !ok {
+	if _, ok := r.operation.(OpenRequest); !ok {
 		return r.waitsFor(isSilent)
 	}
 	lead := 0
-	for _, shard := range r.knownSpan().Shards() {
+	for _, shard := range r.KnownSpan().Shards() {
 		if isSilent(shard) {
 			lead--
 		} else if links.HasCalls(shard) {
 			lead++
 		}
 	}
-	return r.calledAny(isSilent) || lead <= 0 && r.operation.needs(isSilent)
+	return r.CalledAny(isSilent) || lead <= 0 && r.operation.Needs(isSilent)
 }

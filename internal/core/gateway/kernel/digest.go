@@ -1,4 +1,4 @@
-package gateway
+package kernel
 
 import (
 	"cmp"
@@ -33,8 +33,8 @@ func (r *Request) setDigests(view *topology.View) {
 		return
 	}
 	digests := r.digestsAsSent(view)
-	if one := r.withNaNs(goNaN); one != nil {
-		digests = slices.Concat(one.digestsAsSent(view), r.withNaNs(pythonNaN).digestsAsSent(view), digests)
+	if one := r.withNaNs(GoNaN); one != nil {
+		digests = slices.Concat(one.digestsAsSent(view), r.withNaNs(PythonNaN).digestsAsSent(view), digests)
 	}
 	if r.Op == wire.OpAcknowledge {
 		digests = append(digests, command.AnyCopy)
@@ -67,7 +67,7 @@ func (r *Request) digestsAsSent(view *topology.View) []uint64 {
 // argumentsInVersion3 covers what the request means, however its client has encoded that.
 func (r *Request) argumentsInVersion3(a arguments, view *topology.View) (_ arguments, differs bool) {
 	if r.claims() && len(r.Pattern) > 0 {
-		lease := r.lease()
+		lease := r.LeaseTerms()
 		a.terms = wire.Append(nil, &wire.Lease{
 			Millis: cmp.Or(lease.Millis, uint64(limits.DefaultLease.Milliseconds())), Tries: cmp.Or(lease.Tries, limits.DefaultTries),
 			Detached: lease.Detached, MaxAgeMillis: lease.MaxAgeMillis,

@@ -1,4 +1,4 @@
-package gateway
+package kernel
 
 import (
 	"bytes"
@@ -10,7 +10,7 @@ import (
 )
 
 // All NaNs are equal, but languages give theirs different bits. Requests are recorded as if they had Go's.
-const goNaN, pythonNaN uint64 = 0x7ff8000000000001, 0x7ff8000000000000
+const GoNaN, PythonNaN uint64 = 0x7ff8000000000001, 0x7ff8000000000000
 
 // withNaNs returns what a digest needs of the request, with these bits for each NaN. It returns nil if there is none.
 func (r *Request) withNaNs(bits uint64) *Request {

@@ -1,4 +1,4 @@
-package gateway
+package kernel
 
 import (
 	"strings"
@@ -12,19 +12,19 @@ import (
 // A shard that has dropped a space refuses a write whether or not an earlier copy ran. But after "no_space", callers
 // repeat the write in the new space. So if there may have been such a copy, the shards are asked for its record.
 
-// callWrite is call for a request's own command. It passes "no_space" on only if no copy from this node has run.
-func (r *Request) callWrite(shard uint32, c command.Command, handler link.Handler) {
+// CallWrite is call for a request's own command. It passes "no_space" on only if no copy from this node has run.
+func (r *Request) CallWrite(shard uint32, c command.Command, handler link.Handler) {
 	if !r.Op.OutlastsItsSpace() {
-		r.call(shard, c, handler)
+		r.Call(shard, c, handler)
 		return
 	}
 	var call *link.Call
-	r.call(shard, c, func(a *command.Answer) {
+	r.Call(shard, c, func(a *command.Answer) {
 		switch {
 		case a.Outcome.Code != string(errcode.NoSpace) || !call.Repeated() && !r.Cancel:
 			handler(a)
 		case r.LeavesTrace() && (r.Name == "" || !r.Cancel): // What a cancel ends may be of any age.
-			r.call(shard, &command.Inquire{Request: r.identity()}, func(a *command.Answer) {
+			r.Call(shard, &command.Inquire{Request: r.Identity()}, func(a *command.Answer) {
 				if a.Outcome.Status == command.None {
 					a.Outcome = command.SpaceDropped()
 				}
@@ -40,31 +40,31 @@ func (r *Request) callWrite(shard uint32, c command.Command, handler link.Handle
 
 // inquiry is a client's question about a write that it has sent on several connections. It succeeds if no copy has run.
 // The space's keys are gone, so every shard is asked.
-type inquiry struct{ readOnly }
+type inquiry struct{ ReadOnly }
 
 // newInquiry keeps none of the write's frame, since it may wait for its turn.
 func newInquiry(r *wire.Request) *Request {
-	return bind(new(inquiry), &wire.Request{
+	return Bind(new(inquiry), &wire.Request{
 		Op: r.Op, Slot: r.Slot, Seq: r.Seq, Stamp: r.Stamp, Space: r.Space, Name: strings.Clone(r.Name), Attempt: r.Attempt, Check: true, Cancel: r.Cancel,
 	})
 }
 
-func (o *inquiry) start() {
+func (o *inquiry) Start() {
 	if o.Cancel || !o.LeavesTrace() {
-		o.fail(wire.ErrDroppedMeanwhile)
+		o.Fail(wire.ErrDroppedMeanwhile)
 		return
 	}
-	o.inTurn(search, o.askShards)
+	o.InTurn(Search, o.askShards)
 }
 
 func (o *inquiry) askShards() {
-	unanswered := o.gateway.cluster.View().Shards
+	unanswered := o.Gateway.Cluster.View().Shards
 	for shard := range unanswered {
-		o.call(shard, &command.Inquire{Request: o.identity()}, func(a *command.Answer) {
+		o.Call(shard, &command.Inquire{Request: o.Identity()}, func(a *command.Answer) {
 			if unanswered--; a.Outcome.Status != command.None {
-				o.fail(wire.ErrDroppedMeanwhile)
+				o.Fail(wire.ErrDroppedMeanwhile)
 			} else if unanswered == 0 {
-				o.reply(&wire.Reply{})
+				o.Reply(&wire.Reply{})
 			}
 		})
 	}

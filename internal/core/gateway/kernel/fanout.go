@@ -1,4 +1,4 @@
-package gateway
+package kernel
 
 import (
 	"time"
@@ -6,34 +6,34 @@ import (
 	"github.com/shardline/shardline/internal/core/threshold"
 )
 
-// fanWidth is how many shards a request asks at first, and about how many nodes it ever asks at once. If every
+// FanWidth is how many shards a request asks at first, and about how many nodes it ever asks at once. If every
 // gateway asked a thousand, the messages would overflow the network's queues and delay the heartbeats.
-var fanWidth = threshold.Of(64, 4)
+var FanWidth = threshold.Of(64, 4)
 
-// fannedPatternBytes bounds the copies of a pattern that are sent at once.
-const fannedPatternBytes = 8 << 20
+// FannedPatternBytes bounds the copies of a pattern that are sent at once.
+const FannedPatternBytes = 8 << 20
 
-// widthFor is fanWidth for calls that carry a pattern of this size.
-func widthFor(patternBytes int) int { return min(fannedPatternBytes/max(patternBytes, 1), fanWidth) }
+// WidthFor is FanWidth for calls that carry a pattern of this size.
+func WidthFor(patternBytes int) int { return min(FannedPatternBytes/max(patternBytes, 1), FanWidth) }
 
-// widest is how far answers may widen a fan-out to count shards. The calls to one node travel together,
-// so where each has many of the shards, asking only fanWidth of them would just add round trips.
-func (g *Gateway) widest(patternBytes, count int) int {
-	width := fanWidth
+// Widest is how far answers may widen a fan-out to count shards. The calls to one node travel together,
+// so where each has many of the shards, asking only FanWidth of them would just add round trips.
+func (g *Gateway) Widest(patternBytes, count int) int {
+	width := FanWidth
 	if g.members > 0 {
-		width = max(fanWidth*count/g.members, fanWidth)
+		width = max(FanWidth*count/g.members, FanWidth)
 	}
-	return min(fannedPatternBytes/max(patternBytes, 1), width)
+	return min(FannedPatternBytes/max(patternBytes, 1), width)
 }
 
-// fanTimeout is how often a fan-out widens unbidden, so that shards that are down hold up no other.
-const fanTimeout = 100 * time.Millisecond
+// FanTimeout is how often a fan-out widens unbidden, so that shards that are down hold up no other.
+const FanTimeout = 100 * time.Millisecond
 
-// fanGrowth is how much each answer widens a fan-out that is not at its widest.
-const fanGrowth = 3
+// FanGrowth is how much each answer widens a fan-out that is not at its widest.
+const FanGrowth = 3
 
-// fanOut asks many shards, a few at a time.
-type fanOut struct {
+// FanOut asks many shards, a few at a time.
+type FanOut struct {
 	gateway *Gateway
 	ask     func(index int)
 	// Of count shards, left have yet to be asked, from index next on.
@@ -46,55 +46,55 @@ type fanOut struct {
 	room int
 }
 
-// fanOutPattern calls ask with each index below count, unless the fan-out is stopped first. Each call carries a pattern of this size.
-func (g *Gateway) fanOutPattern(patternBytes, count int, ask func(index int)) *fanOut {
+// FanOutPattern calls ask with each index below count, unless the fan-out is stopped first. Each call carries a pattern of this size.
+func (g *Gateway) FanOutPattern(patternBytes, count int, ask func(index int)) *FanOut {
 	return g.fanOutWithin(count, patternBytes, count, ask)
 }
 
-// fanOutWithin is fanOutPattern for large answers that are all needed. It never has more than most under way.
-func (g *Gateway) fanOutWithin(most, patternBytes, count int, ask func(index int)) *fanOut {
-	f := &fanOut{gateway: g, ask: ask, count: count, left: count, width: widthFor(patternBytes), room: most}
-	f.spare = g.widest(patternBytes, count) - f.width
+// fanOutWithin is FanOutPattern for large answers that are all needed. It never has more than most under way.
+func (g *Gateway) fanOutWithin(most, patternBytes, count int, ask func(index int)) *FanOut {
+	f := &FanOut{gateway: g, ask: ask, count: count, left: count, width: WidthFor(patternBytes), room: most}
+	f.spare = g.Widest(patternBytes, count) - f.width
 	if count > min(f.width, most) {
-		f.next = int(g.env.Random() % uint64(count))
+		f.next = int(g.Env.Random() % uint64(count))
 	}
 	f.widen()
 	return f
 }
 
-// fanOutWide is fanOutPattern that begins at its widest. It is for calls that are all needed, and whose memory is accounted for.
-func (g *Gateway) fanOutWide(patternBytes, count int, ask func(index int)) *fanOut {
-	f := g.fanOutPattern(patternBytes, count, ask)
+// FanOutWide is FanOutPattern that begins at its widest. It is for calls that are all needed, and whose memory is accounted for.
+func (g *Gateway) FanOutWide(patternBytes, count int, ask func(index int)) *FanOut {
+	f := g.FanOutPattern(patternBytes, count, ask)
 	for ; f.spare > 0; f.spare-- {
 		f.askNext()
 	}
 	return f
 }
 
-// fanOutFrom is fanOutPattern for a search that will probably end at the index first. It asks
+// FanOutFrom is FanOutPattern for a search that will probably end at the index first. It asks
 // that shard alone, and widens with each answer.
-func (g *Gateway) fanOutFrom(first, patternBytes, count int, ask func(index int)) *fanOut {
-	f := &fanOut{gateway: g, ask: ask, count: count, left: count, next: first, width: widthFor(patternBytes), room: count}
-	f.spare = g.widest(patternBytes, count) - 1
+func (g *Gateway) FanOutFrom(first, patternBytes, count int, ask func(index int)) *FanOut {
+	f := &FanOut{gateway: g, ask: ask, count: count, left: count, next: first, width: WidthFor(patternBytes), room: count}
+	f.spare = g.Widest(patternBytes, count) - 1
 	f.askNext()
-	g.after(fanTimeout, f.widen)
+	g.Later(FanTimeout, f.widen)
 	return f
 }
 
-func (f *fanOut) widen() {
+func (f *FanOut) widen() {
 	for range f.width {
 		f.askNext()
 	}
 	if f.left > 0 {
-		f.gateway.after(fanTimeout, f.widen)
+		f.gateway.Later(FanTimeout, f.widen)
 	}
 }
 
 // Advance is for when a shard has answered.
-func (f *fanOut) Advance() {
+func (f *FanOut) Advance() {
 	more := 0
-	if fanned := &f.gateway.fanned; fanned.used < fanned.limit {
-		more = min(f.spare, fanGrowth)
+	if fanned := &f.gateway.fanned; fanned.Used < fanned.Limit {
+		more = min(f.spare, FanGrowth)
 	}
 	f.spare, f.room = f.spare-more, f.room+1
 	for range 1 + more {
@@ -102,7 +102,7 @@ func (f *fanOut) Advance() {
 	}
 }
 
-func (f *fanOut) askNext() {
+func (f *FanOut) askNext() {
 	if f.left > 0 && f.room > 0 {
 		index := f.next
 		f.left, f.room, f.next = f.left-1, f.room-1, (index+1)%f.count
@@ -111,4 +111,4 @@ func (f *fanOut) askNext() {
 }
 
 // Stop asks no more shards.
-func (f *fanOut) Stop() { f.left = 0 }
+func (f *FanOut) Stop() { f.left = 0 }

@@ -1,4 +1,4 @@
-package gateway
+package kernel
 
 import "github.com/shardline/shardline/internal/core/shard/command"
 
@@ -8,36 +8,36 @@ import "github.com/shardline/shardline/internal/core/shard/command"
 // clockCheck stands in for the operation of a write whose stamp seems too far ahead. A cancel takes effect at the write's start.
 type clockCheck struct {
 	*Request
-	write      operation
+	write      Operation
 	unanswered uint32
 }
 
 // checkClock admits a write as soon as some leader's clock explains its stamp, and refuses it if none does.
 func (r *Request) checkClock() {
-	if r.client.charge(r); r.lackOfRoom() != nil {
-		r.fail(errFarStamp)
+	if r.Client.charge(r); r.lackOfRoom() != nil {
+		r.Fail(ErrFarStamp)
 		return
 	}
 	r.operation = &clockCheck{Request: r, write: r.operation}
-	r.operation.start()
+	r.operation.Start()
 }
 
-func (c *clockCheck) start() {
-	c.unanswered = c.gateway.cluster.View().Shards
+func (c *clockCheck) Start() {
+	c.unanswered = c.Gateway.Cluster.View().Shards
 	for shard := range c.unanswered {
-		c.call(shard, &command.CheckLeader{}, c.hear)
+		c.Call(shard, &command.CheckLeader{}, c.hear)
 	}
 }
 
 func (c *clockCheck) hear(*command.Answer) {
 	r := c.Request
 	switch c.unanswered--; {
-	case r.Stamp <= r.gateway.latestStamp():
-		r.withdrawCalls()
+	case r.Stamp <= r.Gateway.LatestStamp():
+		r.WithdrawCalls()
 		r.refund()
 		r.operation = c.write
-		r.client.admit(r)
+		r.Client.admit(r)
 	case c.unanswered == 0:
-		r.fail(errFarStamp)
+		r.Fail(ErrFarStamp)
 	}
 }

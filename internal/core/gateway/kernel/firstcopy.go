@@ -1,4 +1,4 @@
-package gateway
+package kernel
 
 import (
 	"slices"
@@ -21,12 +21,12 @@ func (c *Client) noteCopy(r *Request) {
 	c.lastSeqs[r.Slot] = max(last, r.Seq)
 }
 
-// isUnsent reports whether the request has made calls, but no shard can have heard of them.
-func (r *Request) isUnsent() bool {
+// IsUnsent reports whether the request has made calls, but no shard can have heard of them.
+func (r *Request) IsUnsent() bool {
 	return r.isFirstCopy && len(r.calls) > 0 && !slices.ContainsFunc(r.calls, func(call *link.Call) bool { return !call.Unsent() })
 }
 
-// origin is whose turn the request's calls take while calls are held back.
-func (r *Request) origin() link.Origin {
-	return link.Origin{Space: r.Space, Client: r.client.id, Stamp: r.Stamp, Share: r.share}
+// Origin is whose turn the request's calls take while calls are held back.
+func (r *Request) Origin() link.Origin {
+	return link.Origin{Space: r.Space, Client: r.Client.id, Stamp: r.Stamp, Share: r.share}
 }

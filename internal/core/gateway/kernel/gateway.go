@@ -1,4 +1,9 @@
-package gateway
+// Package kernel is what all of a gateway's features share: clients and their slots, requests and their calls, replies,
+// fan-outs and admission. It knows the features only through the interfaces in rooms.go.
+//
+// Prepare checks a request and gives it an Operation (operation.go), which runs in the client's slot. A request
+// is admitted if there is memory for it (account.go), and clients take turns at costly ones (shares.go).
+package kernel
 
 import (
 	"container/list"
@@ -6,6 +11,8 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/gateway/leases"
+	"github.com/shardline/shardline/internal/core/gateway/memory"
 	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -31,21 +38,21 @@ type Cluster interface {
 // Gateway is the clients of one node, and what their requests share. Its methods are called on the loop.
 type Gateway struct {
 	// New sets these, and they never change. memory is the core's, in bytes.
-	env     env.Env
-	links   *link.Links
-	cluster Cluster
-	spans   *span.Cache
-	leases  *leaseKeeper
-	memory  int
-	// places is the memory of reservation pools and probes.
-	places places
+	Env     env.Env
+	Links   *link.Links
+	Cluster Cluster
+	Spans   *span.Cache
+	Leases  *leases.Keeper
+	Memory  int
+	// Places is the memory of reservation pools and probes.
+	Places memory.Places
 	// Stats counts what the gateway has done.
 	Stats Stats
 
-	rooms   rooms
+	rooms   Rooms
 	clients list.List
 	// requests is the memory of reads and takes (account.go), and fanned that of the calls of costly requests (shares.go).
-	requests account
+	requests memory.Account
 	fanned   fanned
 	// roomAccounts are the shares of memory that rooms have asked for.
 	roomAccounts []roomAccount
@@ -55,7 +62,7 @@ type Gateway struct {
 	// heavyClients counts those that may be refused when waiting requests fill their memory.
 	heavyClients int
 	shares       [costlyKinds]share
-	starved      map[queryKey]bool
+	starved      map[QueryKey]bool
 	rush         rush
 	cutOff       cutOffWatch
 	// standbys are in the order in which their clients are sent elsewhere, as one was at standbyMovedAt.
@@ -80,50 +87,51 @@ type Stats struct {
 	Errors   uint64
 }
 
-// newKernel returns a gateway with no clients, whose core has memoryBytes. It does not call the rooms, so those may be made afterwards.
-func newKernel(e env.Env, links *link.Links, c Cluster, memoryBytes int, rooms rooms) *Gateway {
+// New returns a gateway with no clients, whose core has memoryBytes. It does not call the rooms, so those may be made afterwards.
+func New(e env.Env, links *link.Links, c Cluster, memoryBytes int, rooms Rooms) *Gateway {
 	g := &Gateway{
-		env: e, links: links, cluster: c, spans: span.NewCache(links), leases: newLeaseKeeper(e, links, c), memory: memoryBytes,
-		rooms: rooms, starved: map[queryKey]bool{}, timers: map[uint64][]func(){},
+		Env: e, Links: links, Cluster: c, Spans: span.NewCache(links), Leases: leases.New(e, links, c), Memory: memoryBytes,
+		rooms: rooms, starved: map[QueryKey]bool{}, timers: map[uint64][]func(){},
 	}
 	g.NoteFreeMemory(memoryBytes)
-	g.places.limitQueue(memoryBytes / 4)
+	g.Places.LimitQueue(memoryBytes / 4)
 	return g
 }
 
-// call makes a call for the gateway itself, not for one request.
-func (g *Gateway) call(shard uint32, c command.Command, handler link.Handler) *link.Call {
-	return g.links.Call(shard, c, handler)
+// Call makes a call for the gateway itself, not for one request.
+func (g *Gateway) Call(shard uint32, c command.Command, handler link.Handler) *link.Call {
+	return g.Links.Call(shard, c, handler)
 }
 
-func (g *Gateway) clusterVersion() uint32 { return g.cluster.View().ClusterVersion }
+// ClusterVersion is the latest that this node has heard of.
+func (g *Gateway) ClusterVersion() uint32 { return g.Cluster.View().ClusterVersion }
 
 // Sync calls done once the view is as new as the catalog was at this call.
-func (g *Gateway) Sync(done func(error)) { g.cluster.Sync(done) }
+func (g *Gateway) Sync(done func(error)) { g.Cluster.Sync(done) }
 
 // HeardFromPeer notes that this node is not cut off from all others. It is safe from
 // any goroutine.
-func (g *Gateway) HeardFromPeer() { g.heardAt.Store(int64(g.env.Now())) }
+func (g *Gateway) HeardFromPeer() { g.heardAt.Store(int64(g.Env.Now())) }
 
-// startTick runs the timers that are due, and brings the accounts of memory up to date.
-func (g *Gateway) startTick() {
+// StartTick runs the timers that are due, and brings the accounts of memory up to date.
+func (g *Gateway) StartTick() {
 	g.ticks++
-	g.members = g.cluster.View().MemberCount()
+	g.members = g.Cluster.View().MemberCount()
 	due := g.timers[g.ticks]
 	delete(g.timers, g.ticks)
 	for _, run := range due {
 		run()
 	}
-	g.spans.Tick()
-	g.places.tick(g.env.Now())
+	g.Spans.Tick()
+	g.Places.Tick(g.Env.Now())
 	g.reweighFanned()
 }
 
 // Ticks counts the ticks so far.
 func (g *Gateway) Ticks() uint64 { return g.ticks }
 
-// running yields the requests of all clients.
-func (g *Gateway) running(yield func(*Request) bool) {
+// Running yields the requests of all clients.
+func (g *Gateway) Running(yield func(*Request) bool) {
 	for place := g.clients.Front(); place != nil; place = place.Next() {
 		for _, r := range place.Value.(*Client).running {
 			if r != nil && !yield(r) {
@@ -133,8 +141,8 @@ func (g *Gateway) running(yield func(*Request) bool) {
 	}
 }
 
-// after runs f once about d has passed, and no sooner than the next tick.
-func (g *Gateway) after(d time.Duration, f func()) {
+// Later runs f once about d has passed. With a d of 0, that is at the next tick.
+func (g *Gateway) Later(d time.Duration, f func()) {
 	due := g.ticks + uint64(max(1, d/env.TickInterval))
 	g.timers[due] = append(g.timers[due], f)
 }

@@ -1,4 +1,4 @@
-package gateway
+package kernel
 
 import (
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -10,7 +10,7 @@ import (
 // may go to any shard, so it would leave a large answer on each. Its gateway therefore acknowledges
 // such an answer once the client has gone on to the slot's next request.
 
-var largeHaulBytes = threshold.Of(wire.LargeHaulBytes, 16)
+var LargeHaulBytes = threshold.Of(wire.LargeHaulBytes, 16)
 
 // haul is a take or an update whose shard keeps a large answer.
 type haul struct {
@@ -18,14 +18,15 @@ type haul struct {
 	take  command.Request
 }
 
-func (r *Request) noteHaul(shard uint32, outcome *command.Outcome) {
-	if len(outcome.Tuples) < largeHaulBytes || r.Name != "" {
+// NoteHaul remembers a large answer, which is acknowledged once the slot has its next request.
+func (r *Request) NoteHaul(shard uint32, outcome *command.Outcome) {
+	if len(outcome.Tuples) < LargeHaulBytes || r.Name != "" {
 		return
 	}
-	if r.client.hauls == nil {
-		r.client.hauls = map[uint32]haul{}
+	if r.Client.hauls == nil {
+		r.Client.hauls = map[uint32]haul{}
 	}
-	r.client.hauls[r.Slot] = haul{shard, r.identity()}
+	r.Client.hauls[r.Slot] = haul{shard, r.Identity()}
 }
 
 func (c *Client) acknowledgeHaul(next *Request) {
@@ -33,13 +34,13 @@ func (c *Client) acknowledgeHaul(next *Request) {
 		delete(c.hauls, next.Slot)
 		// An undo needs that answer, and another take or update on the same shard replaces it.
 		if next.Op != wire.OpUndo && !next.recordsOn(last.shard) {
-			c.gateway.call(last.shard, &command.Acknowledge{Request: last.take}, nil)
+			c.gateway.Call(last.shard, &command.Acknowledge{Request: last.take}, nil)
 		}
 	}
 }
 
 // recordsOn reports whether r will replace its slot's record on that shard.
 func (r *Request) recordsOn(shard uint32) bool {
-	o, ok := r.operation.(homeWrite)
-	return ok && r.Name == "" && r.span.Home() == shard && o.recordsAtHome()
+	o, ok := r.operation.(HomeWrite)
+	return ok && r.Name == "" && r.Span.Home() == shard && o.RecordsAtHome()
 }

@@ -1,4 +1,4 @@
-package gateway
+package kernel
 
 import (
 	"time"
@@ -13,15 +13,15 @@ func (r *Request) wasMostlyHeld() bool {
 	if len(r.calls) == 0 || r.Op != wire.OpIn && r.Op != wire.OpClaim {
 		return false
 	}
-	held := r.gateway.links.HeldFor(r.calls[len(r.calls)-1])
-	return held > brief && 2*held > r.gateway.env.Now()-r.began
+	held := r.Gateway.Links.HeldFor(r.calls[len(r.calls)-1])
+	return held > brief && 2*held > r.Gateway.Env.Now()-r.began
 }
 
 // Holdup is the calls that the gateway holds back.
-func (g *Gateway) Holdup() link.Holdup { return g.links.Holdup() }
+func (g *Gateway) Holdup() link.Holdup { return g.Links.Holdup() }
 
 // Backlog is the memory of the writes that shards have yet to store. It is safe from any goroutine.
-func (g *Gateway) Backlog() int64 { return g.links.Backlog() }
+func (g *Gateway) Backlog() int64 { return g.Links.Backlog() }
 
 // BacklogLimit is the Backlog past which the node stops reading from its heavy users.
 func (g *Gateway) BacklogLimit() int64 { return int64(g.backlogLimit) }
@@ -29,5 +29,5 @@ func (g *Gateway) BacklogLimit() int64 { return int64(g.backlogLimit) }
 // IsShortOfMemory reports whether the work that waits here fills its memory, so that more is refused or left unread.
 func (g *Gateway) IsShortOfMemory() bool {
 	// Refusals keep the requests just about at their limit.
-	return g.Backlog() > g.BacklogLimit() || g.requests.used >= g.requests.limit-g.requests.limit/32 || g.stuckShareIsFull()
+	return g.Backlog() > g.BacklogLimit() || g.requests.Used >= g.requests.Limit-g.requests.Limit/32 || g.StuckShareIsFull()
 }

@@ -1,4 +1,4 @@
-package gateway
+package kernel
 
 import "github.com/shardline/shardline/internal/protocol/limits"
 
@@ -17,8 +17,8 @@ func (c *Client) noteAnswered(r *Request) {
 	c.answeredSeqs[r.Slot] = max(c.answeredSeqs[r.Slot], r.Seq)
 }
 
-// wasAnswered reports whether an earlier copy of the request has had its last reply on this connection.
-func (r *Request) wasAnswered() bool {
-	answered := r.client.answeredSeqs
+// WasAnswered reports whether an earlier copy of the request has had its last reply on this connection.
+func (r *Request) WasAnswered() bool {
+	answered := r.Client.answeredSeqs
 	return int(r.Slot) < len(answered) && r.Seq <= answered[r.Slot]
 }

@@ -1,4 +1,4 @@
-package gateway
+package kernel
 
 import (
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -30,8 +30,8 @@ func targetOf(r *wire.Request) uint64 {
 	return r.Space
 }
 
-// takenArea is where a take looks. A move within its space leaves out the tuples that have its priority already.
-func (r *Request) takenArea() wire.Area {
+// TakenArea is where a take looks. A move within its space leaves out the tuples that have its priority already.
+func (r *Request) TakenArea() wire.Area {
 	switch {
 	case r.Op == wire.OpRequeue:
 		return wire.Parked
@@ -42,34 +42,35 @@ func (r *Request) takenArea() wire.Area {
 	}
 }
 
-// recallsMove reports whether a request has only the name of its target, in Body.
-func recallsMove(r *wire.Request) bool {
+// RecallsMove reports whether a request has only the name of its target, in Body.
+func RecallsMove(r *wire.Request) bool {
 	return r.Op == wire.OpMove && r.ToSpace == 0 && len(r.Body) > 0 && r.Name != ""
 }
 
 // targetName is the name of the space that a move writes to.
 func (r *Request) targetName(view *topology.View) string {
-	if recallsMove(r.Request) {
+	if RecallsMove(r.Request) {
 		return string(r.Body)
 	}
 	to, _ := view.SpaceByID(targetOf(r.Request))
 	return to.Name
 }
 
-// ships reports whether the request moves tuples to another space.
-func (r *Request) ships() bool { return r.move != nil && r.move.Space != r.Space }
+// Ships reports whether the request moves tuples to another space.
+func (r *Request) Ships() bool { return r.move != nil && r.move.Space != r.Space }
 
-func (r *Request) takeCommand() *command.Take {
-	take := &command.Take{Request: r.identity(), Area: r.takenArea(), Pattern: r.Pattern, Max: r.batch(r.Max), Move: r.move}
-	if r.Discard && r.Op == wire.OpInp && take.Area == wire.Waiting && r.gateway.clusterVersion() >= wire.Version6 {
+// TakeCommand returns the command for a take, a claim, a requeue or a move.
+func (r *Request) TakeCommand() *command.Take {
+	take := &command.Take{Request: r.Identity(), Area: r.TakenArea(), Pattern: r.Pattern, Max: r.BatchSize(r.Max), Move: r.move}
+	if r.Discard && r.Op == wire.OpInp && take.Area == wire.Waiting && r.Gateway.ClusterVersion() >= wire.Version6 {
 		take.Move = command.Discard()
 	}
-	if r.probes() {
+	if r.IsProbe() {
 		take.IfNone = command.Probe
 	}
 	switch r.Op {
 	case wire.OpClaim:
-		take.Lease = new(r.lease())
+		take.Lease = new(r.LeaseTerms())
 	case wire.OpRequeue:
 		take.Requeue, take.Afresh = true, r.Afresh
 	default:

@@ -1,4 +1,4 @@
-package gateway
+package kernel
 
 import (
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -6,12 +6,12 @@ import (
 )
 
 func (r *Request) meetsPause() bool {
-	return r.route != nil && r.gateway.cluster.View().MeetsPause(r.Space, r.pattern)
+	return r.Route != nil && r.Gateway.Cluster.View().MeetsPause(r.Space, r.Parsed)
 }
 
-// passesOverPaused reports whether a take must not be offered the matches in some paused bag. If this
+// PassesOverPaused reports whether a take must not be offered the matches in some paused bag. If this
 // node has yet to hear of the pause, the take's attempts miss until it has.
-func (r *Request) passesOverPaused() bool {
+func (r *Request) PassesOverPaused() bool {
 	return (r.Op == wire.OpClaim || r.probesOnlyForJobs()) && r.meetsPause()
 }
 

@@ -1,4 +1,4 @@
-package gateway
+package kernel
 
 import (
 	"bytes"
@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/routing"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -19,79 +20,82 @@ import (
 func (g *Gateway) Prepare(r *wire.Request, view *topology.View) *Request {
 	switch {
 	case r.Op == wire.OpPing:
-		return bind(new(ping), r)
+		return Bind(new(ping), r)
 	case r.Op == 0 || r.Op > wire.LastOp:
-		return bind(&refusal{cause: errcode.New(errcode.Invalid, "unknown operation %d", r.Op)}, r)
+		return Bind(&refusal{cause: errcode.New(errcode.Invalid, "unknown operation %d", r.Op)}, r)
 	case r.Slot >= limits.Slots+limits.SpareSlots:
-		return bind(&refusal{cause: errcode.New(errcode.TooLarge, "slot %d is past the limit of %d open requests", r.Slot, limits.Slots+limits.SpareSlots)}, r)
+		return Bind(&refusal{cause: errcode.New(errcode.TooLarge, "slot %d is past the limit of %d open requests", r.Slot, limits.Slots+limits.SpareSlots)}, r)
 	case r.Op == wire.OpSpace || r.Op == wire.OpAdmin:
-		return bind(g.rooms.operationFor(r, false, view), r)
+		return Bind(g.rooms.OperationFor(r, false, view), r)
 	case r.IsInquiry():
 		return newInquiry(r)
 	case view == nil:
-		return bind(new(unknownSpace), r)
+		return Bind(new(unknownSpace), r)
 	}
 	space, known := view.SpaceByID(r.Space)
 	if target := targetOf(r); known && target != r.Space {
 		_, known = view.SpaceByID(target)
 	}
 	if !known {
-		return bind(new(unknownSpace), r)
+		return Bind(new(unknownSpace), r)
 	}
-	p := preparers.Get().(*preparer)
+	p := preparers.Get().(*Preparer)
 	if p.rooms = g.rooms; p.view != view {
 		p.view = view
-		p.forgetRoutes()
+		p.ForgetRoutes()
 	}
-	prepared, err := p.prepare(r, view.Placement(space))
+	prepared, err := p.Prepare(r, view.Placement(space))
 	if err == nil {
-		prepared, err = g.rooms.prepared(p, prepared)
+		prepared, err = g.rooms.Prepared(p, prepared)
 	}
 	preparers.Put(p) // This is not deferred, since a panic may leave p half changed.
 	if err != nil {
-		return bind(&refusal{cause: err}, r)
+		return Bind(&refusal{cause: err}, r)
 	}
 	prepared.share = space.Share
 	return prepared
 }
 
 // Refuse stands in for Prepare, for a request that is only to be answered with an error.
-func (*Gateway) Refuse(r *wire.Request, cause error) *Request { return bind(&refusal{cause: cause}, r) }
+func (*Gateway) Refuse(r *wire.Request, cause error) *Request { return Bind(&refusal{cause: cause}, r) }
 
-func bind(o operation, from *wire.Request) *Request {
+// Bind gives an operation its client's request, and returns the Request that it embeds.
+func Bind(o Operation, from *wire.Request) *Request {
 	r := o.request()
 	r.Request, r.operation, r.askedArea = from, o, from.Area
 	return r
 }
 
-// preparer is the memory that one goroutine at a time reuses to check requests.
-type preparer struct {
+// Preparer is the memory that one goroutine at a time reuses to check requests.
+type Preparer struct {
 	// The checker's routes are right in view.
-	effectChecker
+	routing.Checker
 	view          *topology.View
-	packer        command.Packer
-	rooms         rooms
+	Packer        command.Packer
+	rooms         Rooms
 	lastTemplates checkedTemplates
 }
 
-func newPreparer(rooms rooms, view *topology.View) *preparer {
-	return &preparer{effectChecker: newEffectChecker(), rooms: rooms, view: view}
+// NewPreparer returns a preparer that remembers no earlier request.
+func NewPreparer(rooms Rooms, view *topology.View) *Preparer {
+	return &Preparer{Checker: routing.NewChecker(), rooms: rooms, view: view}
 }
 
-var preparers = sync.Pool{New: func() any { return newPreparer(nil, nil) }}
+var preparers = sync.Pool{New: func() any { return NewPreparer(nil, nil) }}
 
 // View is the one in which the request is checked.
-func (p *preparer) View() *topology.View { return p.view }
+func (p *Preparer) View() *topology.View { return p.view }
 
-func (p *preparer) prepare(from *wire.Request, placement tuple.Placement) (r *Request, err error) {
-	var to *route
+// Prepare checks a request in a known space, and gives it its operation.
+func (p *Preparer) Prepare(from *wire.Request, placement tuple.Placement) (r *Request, err error) {
+	var to *routing.Route
 	if hasPattern(from) {
-		if to, err = p.routeOf(from.Pattern, &placement); err != nil {
+		if to, err = p.RouteOf(from.Pattern, &placement); err != nil {
 			return nil, err
 		}
 	}
-	r = bind(p.rooms.operationFor(from, to != nil && to.span.IsDirected(), p.view), from)
-	r.placement, r.route = placement, to
+	r = Bind(p.rooms.OperationFor(from, to != nil && to.Span.IsDirected(), p.view), from)
+	r.Placement, r.Route = placement, to
 	if err := r.checkOptions(); err != nil {
 		return nil, err
 	}
@@ -101,13 +105,13 @@ func (p *preparer) prepare(from *wire.Request, placement tuple.Placement) (r *Re
 	if err := p.checkReads(r); err != nil {
 		return nil, err
 	}
-	if r.Op == wire.OpMove && !recallsMove(from) {
+	if r.Op == wire.OpMove && !RecallsMove(from) {
 		if err := r.checkMove(p.view); err != nil {
 			return nil, err
 		}
 	}
 	r.setDigests(p.view)
-	return r, r.operation.check(p)
+	return r, r.operation.Validate(p)
 }
 
 func hasPattern(r *wire.Request) bool {
@@ -115,7 +119,7 @@ func hasPattern(r *wire.Request) bool {
 	case wire.OpOut, wire.OpUpdate, wire.OpRelease, wire.OpFail, wire.OpRenew, wire.OpAnnounce, wire.OpGetState:
 		return false
 	case wire.OpAcknowledge:
-		return !isReceipt(r)
+		return !IsReceipt(r)
 	case wire.OpFinish, wire.OpSettle:
 		return len(r.Pattern) > 0
 	default:
@@ -133,13 +137,13 @@ func (r *Request) checkOptions() error {
 		return errcode.New(errcode.TooLarge, "a request ID of %d bytes is over the limit of %d", len(r.Name), limits.NameBytes)
 	case len(r.Error) > limits.ErrorBytes:
 		return errcode.New(errcode.TooLarge, "an error text of %d bytes is over the limit of %d", len(r.Error), limits.ErrorBytes)
-	case r.Op == wire.OpAcknowledge && r.Name == "" && !isReceipt(r.Request):
+	case r.Op == wire.OpAcknowledge && r.Name == "" && !IsReceipt(r.Request):
 		return errcode.New(errcode.Invalid, "only a named take can be acknowledged")
 	case r.Max > batch:
 		return errcode.New(errcode.TooLarge, "a batch of %d is over the limit of %d", r.Max, batch)
 	case !areaAllows(r.Area, r.Op):
 		return errcode.New(errcode.Invalid, "this operation cannot use area %d", r.Area)
-	case r.Attempt != nil && (r.Attempt.Shard >= r.placement.Shards || r.Attempt.Number == 0):
+	case r.Attempt != nil && (r.Attempt.Shard >= r.Placement.Shards || r.Attempt.Number == 0):
 		return errcode.New(errcode.Invalid, "the attempt was not offered by this cluster")
 	case r.DelayMillis > 0 && (r.Op == wire.OpOut || r.Op == wire.OpSettle):
 		return errcode.New(errcode.Invalid, "this request has no delay of its own; put a schedule before its tuples")
@@ -165,23 +169,27 @@ func areaAllows(area wire.Area, op wire.Op) bool {
 	}
 }
 
-var errNoSuchClaim = errcode.New(errcode.Invalid, "the request names no claim of this cluster")
+// ErrNoSuchClaim refuses a request whose claim is missing, or names no shard.
+var ErrNoSuchClaim = errcode.New(errcode.Invalid, "the request names no claim of this cluster")
 
-func (r *Request) checkClaim() error {
-	if r.Claim == nil || r.Claim.Shard >= r.placement.Shards {
-		return errNoSuchClaim
+// CheckClaim refuses a request that needs a claim and names none.
+func (r *Request) CheckClaim() error {
+	if r.Claim == nil || r.Claim.Shard >= r.Placement.Shards {
+		return ErrNoSuchClaim
 	}
 	return nil
 }
 
-func (r *Request) checkSize() error {
-	if size := r.effectBytes(); size > limits.RequestBytes {
+// CheckSize refuses a request whose tuples and updates are too large.
+func (r *Request) CheckSize() error {
+	if size := r.EffectBytes(); size > limits.RequestBytes {
 		return errcode.New(errcode.TooLarge, "a request of %d bytes is over the limit of %d", size, limits.RequestBytes)
 	}
 	return nil
 }
 
-func (r *Request) effectBytes() int {
+// EffectBytes is the size of the request's tuples and updates.
+func (r *Request) EffectBytes() int {
 	size := len(r.Tuples)
 	for i := range r.Updates {
 		u := &r.Updates[i]
@@ -190,7 +198,8 @@ func (r *Request) effectBytes() int {
 	return size
 }
 
-func isReceipt(r *wire.Request) bool {
+// IsReceipt reports whether a request only says that the slot's last answer has arrived.
+func IsReceipt(r *wire.Request) bool {
 	return r.Op == wire.OpAcknowledge && r.Name == "" && len(r.Pattern) == 0
 }
 
@@ -201,24 +210,24 @@ type checkedTemplates struct {
 }
 
 // checkReads checks the templates of a request that claims. Other requests' are ignored.
-func (p *preparer) checkReads(r *Request) error {
-	if !r.claims() || r.route == nil || len(r.Reads) == 0 {
+func (p *Preparer) checkReads(r *Request) error {
+	if !r.claims() || r.Route == nil || len(r.Reads) == 0 {
 		r.Reads = nil
 		return nil
 	}
 	if len(r.Reads) > limits.Reads {
 		return errcode.New(errcode.TooLarge, "%d reads are more than the limit of %d", len(r.Reads), limits.Reads)
 	}
-	if last := &p.lastTemplates; last.jobFields == len(r.pattern.Fields) && slices.EqualFunc(last.templates, r.Reads, bytes.Equal) {
+	if last := &p.lastTemplates; last.jobFields == len(r.Parsed.Fields) && slices.EqualFunc(last.templates, r.Reads, bytes.Equal) {
 		r.Reads = last.templates // the loop has these at hand
 		return nil
 	}
 	for i, template := range r.Reads {
-		if err := wire.CheckTemplate(template, len(r.pattern.Fields)); err != nil {
+		if err := wire.CheckTemplate(template, len(r.Parsed.Fields)); err != nil {
 			return errcode.New(errcode.From(err).Code, "read %d: %v", i, err)
 		}
 	}
-	p.lastTemplates = checkedTemplates{jobFields: len(r.pattern.Fields)}
+	p.lastTemplates = checkedTemplates{jobFields: len(r.Parsed.Fields)}
 	for _, template := range r.Reads {
 		p.lastTemplates.templates = append(p.lastTemplates.templates, bytes.Clone(template)) // it lies in a whole frame
 	}

@@ -1,4 +1,4 @@
-package gateway
+package kernel
 
 import (
 	"unsafe"
@@ -7,20 +7,21 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// queryKey names what reservation pools, stock tables, lookups and probes are shared by.
-type queryKey struct {
-	space uint64
-	area  wire.Area
-	// isForJobs is set for the pool of claims that pass over paused bags.
-	isForJobs bool
-	pattern   string
+// QueryKey names what reservation pools, stock tables, lookups and probes are shared by.
+// QueryKey is that of the request's pattern.
+type QueryKey struct {
+	Space uint64
+	Area  wire.Area
+	// IsForJobs is set for the pool of claims that pass over paused bags.
+	IsForJobs bool
+	Pattern   string
 }
 
-func (r *Request) queryKey() queryKey {
-	return queryKey{space: r.Space, area: r.Area, pattern: r.text}
+func (r *Request) QueryKey() QueryKey {
+	return QueryKey{Space: r.Space, Area: r.Area, Pattern: r.Text}
 }
 
-// query shares the pattern with the key, since each shard's call keeps it. Nothing may change it.
-func (k queryKey) query() command.Query {
-	return command.Query{Space: k.space, Area: k.area, Pattern: unsafe.Slice(unsafe.StringData(k.pattern), len(k.pattern))}
+// Query shares the pattern with the key, since each shard's call keeps it. Nothing may change it.
+func (k QueryKey) Query() command.Query {
+	return command.Query{Space: k.Space, Area: k.Area, Pattern: unsafe.Slice(unsafe.StringData(k.Pattern), len(k.Pattern))}
 }

@@ -1,4 +1,4 @@
-package gateway
+package kernel
 
 import (
 	"encoding/json"
@@ -10,12 +10,13 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// conclude gives the client the outcome from a shard.
-func (r *Request) conclude(shard uint32, outcome *command.Outcome) {
-	r.reply(r.replyFor(shard, outcome, &wire.Reply{}))
+// Conclude gives the client the outcome from a shard.
+func (r *Request) Conclude(shard uint32, outcome *command.Outcome) {
+	r.Reply(r.ReplyFor(shard, outcome, &wire.Reply{}))
 }
 
-func (r *Request) replyFor(shard uint32, outcome *command.Outcome, reply *wire.Reply) *wire.Reply {
+// ReplyFor fills in reply from a shard's outcome, and holds the claims that it has won.
+func (r *Request) ReplyFor(shard uint32, outcome *command.Outcome, reply *wire.Reply) *wire.Reply {
 	if !r.fits(outcome) {
 		reply.Code, reply.Message = string(errcode.IDMismatch), numberReused
 		return reply
@@ -36,7 +37,7 @@ func (r *Request) replyFor(shard uint32, outcome *command.Outcome, reply *wire.R
 	case command.Refused:
 		reply.Code, reply.Message, reply.TakenBack = outcome.Code, outcome.Message, outcome.Changed
 	case command.Cancelled:
-		reply.Code, reply.Message = string(errcode.Timeout), timedOut
+		reply.Code, reply.Message = string(errcode.Timeout), TimedOut
 	default:
 		reply.Code, reply.Message = string(errcode.IDMismatch), numberReused
 	}
@@ -58,7 +59,7 @@ func (r *Request) fits(outcome *command.Outcome) bool {
 	}
 	// The jobs of one outcome have matched one pattern, so the first speaks for all.
 	fields, _ := tuple.Header(outcome.Tuples)
-	return outcome.Secret != 0 && (r.route == nil || fields == len(r.pattern.Fields))
+	return outcome.Secret != 0 && (r.Route == nil || fields == len(r.Parsed.Fields))
 }
 
 // claims reports whether the request is of a kind that can claim jobs.
@@ -71,51 +72,54 @@ func (r *Request) hold(shard uint32, outcome *command.Outcome) []wire.ClaimID {
 	if outcome.Count == 0 {
 		return nil
 	}
-	r.client.hasClaimed = true
+	r.Client.hasClaimed = true
 	claims := make([]wire.ClaimID, outcome.Count)
 	for i := range claims {
 		claims[i] = wire.ClaimID{Shard: shard, Secret: outcome.Secret + uint64(i)}
 	}
-	if !r.lease().Detached {
-		r.gateway.leases.holdingsOn(shard).addWon(&r.client.holder, outcome.Secret, outcome.Count, r.isFirstCopy)
+	if !r.LeaseTerms().Detached {
+		r.Gateway.Leases.On(shard).AddWon(&r.Client.holder, outcome.Secret, outcome.Count, r.isFirstCopy)
 	}
 	return claims
 }
 
-// holdIfAbandoned takes the outcome of a call that was withdrawn. The claims that it has won all the
+// HoldIfAbandoned takes the outcome of a call that was withdrawn. The claims that it has won all the
 // same belong to the client, and must run out if that is gone.
-func (r *Request) holdIfAbandoned(shard uint32, outcome *command.Outcome) {
-	if !r.client.isOpen() && r.fits(outcome) {
+func (r *Request) HoldIfAbandoned(shard uint32, outcome *command.Outcome) {
+	if !r.Client.IsOpen() && r.fits(outcome) {
 		r.hold(shard, outcome)
 	}
 }
 
-const timedOut = errcode.TimedOutAtNode
+// TimedOut is the message of a request that has timed out here.
+const TimedOut = errcode.TimedOutAtNode
 
-func (r *Request) timeOut() { r.reply(&wire.Reply{Code: string(errcode.Timeout), Message: timedOut}) }
+// TimeOut ends a request that has changed nothing.
+func (r *Request) TimeOut() { r.Reply(&wire.Reply{Code: string(errcode.Timeout), Message: TimedOut}) }
 
-func (r *Request) fail(err error) { r.reply(errorReply(err)) }
+// Fail ends the request with an error.
+func (r *Request) Fail(err error) { r.Reply(ErrorReply(err)) }
 
 // suggestMove tells the client that this node cannot reach the group that the request needs. If the node
 // still hears others, those may be no better, so the client is asked to try a named node first.
 func (r *Request) suggestMove(group uint32) {
-	toward := r.gateway.unheardReplicas(group, r.client.id)
-	r.client.mayLeaveUntil = max(r.client.mayLeaveUntil, r.gateway.env.Now()+leavesWithin)
-	r.client.send(r.Request, &wire.Reply{Move: true, Toward: toward, TryFirst: len(toward) > 0 && !r.gateway.isIsolated()})
+	toward := r.Gateway.unheardReplicas(group, r.Client.id)
+	r.Client.mayLeaveUntil = max(r.Client.mayLeaveUntil, r.Gateway.Env.Now()+LeavesWithin)
+	r.Client.send(r.Request, &wire.Reply{Move: true, Toward: toward, TryFirst: len(toward) > 0 && !r.Gateway.isIsolated()})
 }
 
 // unheardReplicas returns their addresses, rotated so that clients spread over them. The leader
 // comes last, since the shards that this node leads are as far out of its reach.
 func (g *Gateway) unheardReplicas(group uint32, rotation uint64) (addrs []string) {
-	unheard := g.cluster.Unheard()
+	unheard := g.Cluster.Unheard()
 	if len(unheard) == 0 {
 		return nil
 	}
 	var leader []string
-	replicas := g.cluster.View().Replicas(group)
+	replicas := g.Cluster.View().Replicas(group)
 	for i := range uint64(len(replicas)) {
 		node := replicas[(rotation+i)%uint64(len(replicas))]
-		if addr, ok := unheard[node]; ok && node == g.links.LastLeader(group) {
+		if addr, ok := unheard[node]; ok && node == g.Links.LastLeader(group) {
 			leader = []string{addr}
 		} else if ok {
 			addrs = append(addrs, addr)
@@ -125,17 +129,17 @@ func (g *Gateway) unheardReplicas(group uint32, rotation uint64) (addrs []string
 }
 
 func (g *Gateway) isIsolated() bool {
-	return g.env.Now()-time.Duration(g.heardAt.Load()) > isolatedAfter
+	return g.Env.Now()-time.Duration(g.heardAt.Load()) > isolatedAfter
 }
 
-// suggestMoveToCatalog is suggestMove for the catalog, whose group follows the shards'.
-func (r *Request) suggestMoveToCatalog() { r.suggestMove(r.gateway.cluster.View().Shards) }
+// SuggestMoveToCatalog is suggestMove for the catalog, whose group follows the shards'.
+func (r *Request) SuggestMoveToCatalog() { r.suggestMove(r.Gateway.Cluster.View().Shards) }
 
-// reply ends the request, unless it has ended already. Claimed jobs first get their reads.
-func (r *Request) reply(reply *wire.Reply) { r.replyAfter(r.gateway.rooms, reply) }
+// Reply ends the request, unless it has ended already. Claimed jobs first get their reads.
+func (r *Request) Reply(reply *wire.Reply) { r.ReplyAfter(r.Gateway.rooms, reply) }
 
-// replyAfter is reply, with a reader of its own for the claimed jobs' reads.
-func (r *Request) replyAfter(reader claimReader, reply *wire.Reply) {
+// ReplyAfter is reply, with a reader of its own for the claimed jobs' reads.
+func (r *Request) ReplyAfter(reader ClaimReader, reply *wire.Reply) {
 	reply.HeldBack = reply.HeldBack || r.wasMostlyHeld()
 	r.notePause(reply)
 	r.noteVainPoll(reply)
@@ -143,34 +147,35 @@ func (r *Request) replyAfter(reader claimReader, reply *wire.Reply) {
 	case r.ended:
 	case len(r.otherDigests) > 0 && reply.Code == string(errcode.IDMismatch):
 		r.Area = r.askedArea
-		again := r.gateway.Prepare(r.Request, r.gateway.cluster.View())
+		again := r.Gateway.Prepare(r.Request, r.Gateway.Cluster.View())
 		again.digest, again.otherDigests = r.otherDigests[0], r.otherDigests[1:]
-		r.handOver(again)
+		r.HandOver(again)
 	case r.awaitsArrivals(reply):
 	case len(reply.Claims) > 0 && len(r.Reads) > 0 && !r.Cancel:
-		next, kept := reader.readFor(r)
+		next, kept := reader.ReadFor(r)
 		*kept = *reply
-		r.handOver(next)
+		r.HandOver(next)
 	default:
-		r.client.noteAnswered(r)
-		r.client.send(r.Request, reply)
-		r.end()
+		r.Client.noteAnswered(r)
+		r.Client.send(r.Request, reply)
+		r.End()
 	}
 }
 
-func (r *Request) replyJSON(value any) {
+// ReplyJSON ends the request with a value as the reply's body.
+func (r *Request) ReplyJSON(value any) {
 	body, _ := json.Marshal(value) // plain data
-	r.reply(&wire.Reply{Body: body})
+	r.Reply(&wire.Reply{Body: body})
 }
 
 // awaitsArrivals sees a request's reply, and reports whether that is a move's "none", which it will send later.
 func (r *Request) awaitsArrivals(reply *wire.Reply) bool {
-	if !r.ships() || reply.Count > 0 || reply.FromLoad || reply.Code != "" {
+	if !r.Ships() || reply.Count > 0 || reply.FromLoad || reply.Code != "" {
 		return false
 	}
-	o, ok := r.operation.(shipper)
+	o, ok := r.operation.(Shipper)
 	if ok {
-		o.awaitArrivals()
+		o.AwaitArrivals()
 	}
 	return ok
 }

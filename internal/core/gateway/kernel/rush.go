@@ -1,4 +1,4 @@
-package gateway
+package kernel
 
 import (
 	"slices"
@@ -10,8 +10,8 @@ import (
 // A connection file often names only a cluster's first nodes, and a large fleet boots faster than the Balancer can
 // take it off those. So a node that has just been told to send many clients away passes new ones on as it greets them.
 
-// A rush begins with an order for rushMoves clients, and lasts until the next order is due.
-const rushMoves, rushLength = 100, 5 * time.Second
+// A rush begins with an order for RushMoves clients, and lasts until the next order is due.
+const RushMoves, RushLength = 100, 5 * time.Second
 
 type rush struct {
 	// to has an address for each client of the order.
@@ -20,8 +20,8 @@ type rush struct {
 }
 
 func (g *Gateway) noteRush(moves []move) {
-	if g.rush = (rush{}); len(moves) >= rushMoves {
-		g.rush.until = g.env.Now() + rushLength
+	if g.rush = (rush{}); len(moves) >= RushMoves {
+		g.rush.until = g.Env.Now() + RushLength
 		for _, m := range moves {
 			g.rush.to = append(g.rush.to, m.to)
 		}
@@ -30,8 +30,8 @@ func (g *Gateway) noteRush(moves []move) {
 
 // passOn never delays a client that has had a node before, and so knows the cluster's version.
 func (g *Gateway) passOn(hello *wire.Hello, welcome *wire.Welcome) {
-	if r := &g.rush; g.env.Now() < r.until && hello.Machine != "" && hello.ClusterVersion == 0 {
-		to := r.to[g.env.Random()%uint64(len(r.to))]
+	if r := &g.rush; g.Env.Now() < r.until && hello.Machine != "" && hello.ClusterVersion == 0 {
+		to := r.to[g.Env.Random()%uint64(len(r.to))]
 		others := slices.DeleteFunc(welcome.Addrs, func(addr string) bool { return addr == to })
 		welcome.Addrs, welcome.Redirect = slices.Insert(others, 0, to), true
 	}

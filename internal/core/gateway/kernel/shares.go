@@ -1,8 +1,10 @@
-package gateway
+package kernel
 
 import (
 	"slices"
 	"time"
+
+	"github.com/shardline/shardline/internal/core/gateway/memory"
 )
 
 // Some requests cost the cluster far more than they cost their client. A gateway has only so many of each kind
@@ -10,28 +12,29 @@ import (
 // that small requests use, and a client with thousands waiting delays another by one. A request waits
 // for one turn, however many shards and pages it then needs.
 
-// costlyKind is a kind of costly request.
-type costlyKind int
+// CostlyKind is a kind of costly request.
+type CostlyKind int
 
 const (
-	// A largePage may be answered with a megabyte, and a search may examine many tuples for a small answer.
-	largePage costlyKind = iota
-	search
-	largeTop
-	// A tally is the count of one bag, and a listing that of all bags.
-	tally
-	listing
-	// A valuePiece is the read of one.
-	valuePiece
+	// A LargePage may be answered with a megabyte, and a search may examine many tuples for a small answer.
+	LargePage CostlyKind = iota
+	Search
+	LargeTop
+	// A Tally is the count of one bag, and a listing that of all bags.
+	Tally
+	Listing
+	// A ValuePiece is the read of one.
+	ValuePiece
 	costlyKinds
 )
 
-var mostUnderWay = [costlyKinds]int{largePage: 6, search: 128, largeTop: 4, tally: 256, listing: 4, valuePiece: 16}
+// MostUnderWay is how many requests of each kind may run at once.
+var MostUnderWay = [costlyKinds]int{LargePage: 6, Search: 128, LargeTop: 4, Tally: 256, Listing: 4, ValuePiece: 16}
 
-// slowRequest is the age at which a request gives up its place, since a search may take any time.
-const slowRequest = 250 * time.Millisecond
+// SlowRequest is the age at which a request gives up its place, since a search may take any time.
+const SlowRequest = 250 * time.Millisecond
 
-// slowLargeTop is slowRequest for a large top.
+// slowLargeTop is SlowRequest for a large top.
 const slowLargeTop = 10 * time.Second
 
 // share is the requests of one kind.
@@ -51,25 +54,25 @@ type waitingRequest struct {
 	start   func()
 }
 
-// inTurn has start make the request's calls, at the end of a turn of the loop that has room for them.
-func (r *Request) inTurn(kind costlyKind, start func()) {
-	s, queue := &r.gateway.shares[kind], &r.client.waiting[kind]
+// InTurn queues a costly request. Once there is room for another of its kind, start makes its calls.
+func (r *Request) InTurn(kind CostlyKind, start func()) {
+	s, queue := &r.Gateway.shares[kind], &r.Client.waiting[kind]
 	if len(*queue) == 0 {
-		s.turns = append(s.turns, r.client)
+		s.turns = append(s.turns, r.Client)
 	}
 	*queue = append(*queue, waitingRequest{r, start})
 }
 
-// flushShares starts the requests that there is room for.
-func (g *Gateway) flushShares() {
+// FlushShares starts the requests that there is room for.
+func (g *Gateway) FlushShares() {
 
 	for kind := range costlyKinds {
-		s, slow := &g.shares[kind], slowRequest
-		if kind == largeTop {
+		s, slow := &g.shares[kind], SlowRequest
+		if kind == LargeTop {
 			slow = slowLargeTop
 		}
-		s.underWay = slices.DeleteFunc(s.underWay, func(r startedRequest) bool { return r.request.ended || g.env.Now()-r.at >= slow })
-		for len(s.turns) > 0 && len(s.underWay) < mostUnderWay[kind] && g.fanned.used < g.fanned.limit {
+		s.underWay = slices.DeleteFunc(s.underWay, func(r startedRequest) bool { return r.request.ended || g.Env.Now()-r.at >= slow })
+		for len(s.turns) > 0 && len(s.underWay) < MostUnderWay[kind] && g.fanned.Used < g.fanned.Limit {
 			client := s.turns[0]
 			s.turns[0], s.turns = nil, s.turns[1:]
 			queue := &client.waiting[kind]
@@ -93,22 +96,22 @@ func (s *share) start(w waitingRequest) {
 	if r.ended {
 		return
 	}
-	r.gateway.fanned.requests = append(r.gateway.fanned.requests, r)
+	r.Gateway.fanned.requests = append(r.Gateway.fanned.requests, r)
 	r.weighCalls()
-	if !r.waitsFor(r.gateway.links.IsStuck) { // a shard that is down must not hold up the others
-		s.underWay = append(s.underWay, startedRequest{r, r.gateway.env.Now()})
+	if !r.waitsFor(r.Gateway.Links.IsStuck) { // a shard that is down must not hold up the others
+		s.underWay = append(s.underWay, startedRequest{r, r.Gateway.Env.Now()})
 	}
 }
 
 // fanned is the memory that the calls of costly reads hold at their leaders. A slow read gives up its
 // place among those under way, but not this.
 type fanned struct {
-	account
+	memory.Account
 	requests []*Request
 }
 
 func (r *Request) weigh(bytes int) {
-	r.gateway.fanned.used += bytes - r.weight
+	r.Gateway.fanned.Used += bytes - r.weight
 	r.weight = bytes
 }
 
@@ -116,11 +119,11 @@ func (r *Request) weigh(bytes int) {
 func (r *Request) weighCalls() {
 	calls := 0
 	for _, call := range r.calls {
-		if call.Waiting() && !r.gateway.links.IsStuck(call.Shard()) {
+		if call.Waiting() && !r.Gateway.Links.IsStuck(call.Shard()) {
 			calls++
 		}
 	}
-	r.weigh(fannedBytes(calls, len(r.Pattern)))
+	r.weigh(memory.FannedBytes(calls, len(r.Pattern)))
 }
 
 func (g *Gateway) reweighFanned() {

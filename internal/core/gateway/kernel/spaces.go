@@ -1,4 +1,4 @@
-package gateway
+package kernel
 
 import (
 	"time"
@@ -8,57 +8,57 @@ import (
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
-// catalogTimeout is how long a name waits for the catalog before the shards are asked too.
-const catalogTimeout = 300 * time.Millisecond
+// CatalogTimeout is how long a name waits for the catalog before the shards are asked too.
+const CatalogTimeout = 300 * time.Millisecond
 
-// unlikelyPattern is for a read whose match does not matter.
-var unlikelyPattern, _ = tuple.Append(nil, "\x00") // a valid string
+// UnlikelyPattern is for a read whose match does not matter.
+var UnlikelyPattern, _ = tuple.Append(nil, "\x00") // a valid string
 
 // unknownSpace is a request for a space that the view did not have. It is prepared again, and
 // started in the same slot, once the node has caught up with the catalog.
 type unknownSpace struct{ Request }
 
-func (o *unknownSpace) start() {
-	if o.gateway.cluster.View().WasSpace(o.Space) || o.gateway.cluster.View().WasSpace(targetOf(o.Request.Request)) {
-		o.conclude(0, new(command.SpaceDropped()))
+func (o *unknownSpace) Start() {
+	if o.Gateway.Cluster.View().WasSpace(o.Space) || o.Gateway.Cluster.View().WasSpace(targetOf(o.Request.Request)) {
+		o.Conclude(0, new(command.SpaceDropped()))
 		return
 	}
-	o.afterSync(func() {
-		again := o.gateway.Prepare(o.Request.Request, o.gateway.cluster.View())
+	o.AfterSync(func() {
+		again := o.Gateway.Prepare(o.Request.Request, o.Gateway.Cluster.View())
 		switch next := again.operation.(type) {
 		case *unknownSpace:
-			o.fail(errcode.New(errcode.NoSpace, "there is no space with the ID %d", o.Space))
+			o.Fail(errcode.New(errcode.NoSpace, "there is no space with the ID %d", o.Space))
 		case *refusal:
-			o.fail(next.cause)
+			o.Fail(next.cause)
 		default:
-			o.handOver(again)
+			o.HandOver(again)
 		}
 	})
 }
 
-// afterSync runs next once the view is as new as the catalog was at this call.
-func (r *Request) afterSync(next func()) {
-	answered := r.moveIfUnanswered()
-	r.gateway.cluster.Sync(func(err error) {
+// AfterSync runs next once the view is as new as the catalog was at this call.
+func (r *Request) AfterSync(next func()) {
+	answered := r.MoveIfUnanswered()
+	r.Gateway.Cluster.Sync(func(err error) {
 		answered()
 		switch {
 		case r.ended:
 		case err != nil:
-			r.suggestMoveToCatalog()
-			r.after(catalogTimeout, func() { r.afterSync(next) })
+			r.SuggestMoveToCatalog()
+			r.Later(CatalogTimeout, func() { r.AfterSync(next) })
 		default:
 			next()
 		}
 	})
 }
 
-// moveIfUnanswered sends the client elsewhere if the catalog stays silent for as long as a shard
+// MoveIfUnanswered sends the client elsewhere if the catalog stays silent for as long as a shard
 // that is out of this node's reach. The caller reports the catalog's answer.
-func (r *Request) moveIfUnanswered() (answered func()) {
+func (r *Request) MoveIfUnanswered() (answered func()) {
 	waiting := true
-	r.after(unreachableAfter*r.gateway.cluster.View().TimeoutScale(), func() {
+	r.Later(UnreachableAfter*r.Gateway.Cluster.View().TimeoutScale(), func() {
 		if waiting {
-			r.suggestMoveToCatalog()
+			r.SuggestMoveToCatalog()
 		}
 	})
 	return func() { waiting = false }

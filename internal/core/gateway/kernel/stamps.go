@@ -1,4 +1,4 @@
-package gateway
+package kernel
 
 import (
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -7,10 +7,10 @@ import (
 
 // A shard forgets a request once its stamp is old, and then refuses its retries.
 
-// latestStamp is the highest that this gateway passes on. A record is kept until its stamp is old.
-func (g *Gateway) latestStamp() uint64 {
-	return g.links.Clock.Now() + uint64(limits.StampLead.Milliseconds())
+// LatestStamp is the highest that this gateway passes on. A record is kept until its stamp is old.
+func (g *Gateway) LatestStamp() uint64 {
+	return g.Links.Clock.Now() + uint64(limits.StampLead.Milliseconds())
 }
 
-// errFarStamp ends a write that may be a retry, so its outcome is not known. With a lower stamp, a retry could run twice.
-var errFarStamp = errcode.New(errcode.OutcomeUnknown, "the request's stamp is far ahead of the cluster's clock, so it was not run")
+// ErrFarStamp ends a write that may be a retry, so its outcome is not known. With a lower stamp, a retry could run twice.
+var ErrFarStamp = errcode.New(errcode.OutcomeUnknown, "the request's stamp is far ahead of the cluster's clock, so it was not run")

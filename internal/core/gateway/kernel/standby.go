@@ -1,4 +1,4 @@
-package gateway
+package kernel
 
 import (
 	"slices"
@@ -19,23 +19,24 @@ import (
 // errNoRoom ends the write of a client that cannot send it again. It may be a retry, so its outcome is not known.
 var errNoRoom = errcode.New(errcode.OutcomeUnknown, "overloaded: too many writes are waiting for a shard that does not answer")
 
-func (g *Gateway) stuckShareIsFull() bool { return g.links.StuckBytes() >= g.maxStuckBytes }
+// StuckShareIsFull reports whether the writes that wait for silent shards fill their share of memory.
+func (g *Gateway) StuckShareIsFull() bool { return g.Links.StuckBytes() >= g.maxStuckBytes }
 
-// hasNoRoomFor reports whether a shard is silent, and no more writes may wait for such shards.
+// HasNoRoomFor reports whether a shard is silent, and no more writes may wait for such shards.
 func (g *Gateway) hasNoRoomFor(shard uint32) bool {
-	return g.stuckShareIsFull() && g.links.IsStuck(shard)
+	return g.StuckShareIsFull() && g.Links.IsStuck(shard)
 }
 
-// isOlderLibrary reports whether the client cannot resend, and is not one of the node's own sessions,
+// IsOlderLibrary reports whether the client cannot resend, and is not one of the node's own sessions,
 // which watch for a cut-off and pass refusals on over HTTP.
-func (c *Client) isOlderLibrary() bool {
+func (c *Client) IsOlderLibrary() bool {
 	return !c.resends && !slices.Contains(c.gateway.cutOff.clients, c)
 }
 
-// hasNoRoomFor is the gateway's, but leaves stalled calls out for a client that follows no resends.
-func (r *Request) hasNoRoomFor(shard uint32) bool {
-	g := r.gateway
-	return g.hasNoRoomFor(shard) && (!r.client.isOlderLibrary() || g.links.StuckBytes()-g.links.StalledBytes() >= g.maxStuckBytes)
+// HasNoRoomFor is the gateway's, but leaves stalled calls out for a client that follows no resends.
+func (r *Request) HasNoRoomFor(shard uint32) bool {
+	g := r.Gateway
+	return g.hasNoRoomFor(shard) && (!r.Client.IsOlderLibrary() || g.Links.StuckBytes()-g.Links.StalledBytes() >= g.maxStuckBytes)
 }
 
 // standby is a write that its client must send again once a shard has answered.
@@ -46,38 +47,38 @@ type standby struct {
 	standing *link.Call
 }
 
-// standBy gives the slot of a write that there is no room for to its standby.
-func (r *Request) standBy(shard uint32, await *command.Standby) {
-	if r.ended || !r.client.resends {
-		r.fail(errNoRoom)
+// StandBy gives the slot of a write that there is no room for to its standby.
+func (r *Request) StandBy(shard uint32, await *command.Standby) {
+	if r.ended || !r.Client.resends {
+		r.Fail(errNoRoom)
 		return
 	}
-	r.handOver(bind(&standby{shard: shard, await: await}, &wire.Request{Op: r.Op, Slot: r.Slot, Seq: r.Seq, Space: r.Space}))
+	r.HandOver(Bind(&standby{shard: shard, await: await}, &wire.Request{Op: r.Op, Slot: r.Slot, Seq: r.Seq, Space: r.Space}))
 }
 
-// start makes a call that is not the request's own, so its client is not sent from node to node with all
+// Start makes a call that is not the request's own, so its client is not sent from node to node with all
 // its writes. The clients whose writes fill the share are, and the standbys then move one at a time.
-func (o *standby) start() {
-	g := o.gateway
+func (o *standby) Start() {
+	g := o.Gateway
 	g.standbys = append(g.standbys, o)
-	o.standing = g.call(o.shard, o.await, func(*command.Answer) { o.askAgain() })
+	o.standing = g.Call(o.shard, o.await, func(*command.Answer) { o.askAgain() })
 }
 
-// cancel asks for the request, since only its shard can say whether an earlier copy has run.
-func (o *standby) cancel() { o.askAgain() }
+// OnCancel asks for the request, since only its shard can say whether an earlier copy has run.
+func (o *standby) OnCancel() { o.askAgain() }
 
-func (o *standby) leave() { o.gateway.links.Withdraw(o.standing, nil) }
+func (o *standby) Leave() { o.Gateway.Links.Withdraw(o.standing, nil) }
 
-func (o *standby) askAgain() { o.reply(&wire.Reply{Again: true}) }
+func (o *standby) askAgain() { o.Reply(&wire.Reply{Again: true}) }
 
 // moveAStandby sends one client elsewhere, in case it is only this node that cannot reach its shard.
 func (g *Gateway) moveAStandby() {
-	if len(g.standbys) == 0 || g.env.Now()-g.standbyMovedAt < moveEvery {
+	if len(g.standbys) == 0 || g.Env.Now()-g.standbyMovedAt < MoveEvery {
 		return
 	}
-	g.standbyMovedAt = g.env.Now()
+	g.standbyMovedAt = g.Env.Now()
 	g.standbys = slices.DeleteFunc(g.standbys, func(o *standby) bool { return o.ended })
-	if i := slices.IndexFunc(g.standbys, func(o *standby) bool { return g.links.IsStuck(o.shard) }); i >= 0 {
+	if i := slices.IndexFunc(g.standbys, func(o *standby) bool { return g.Links.IsStuck(o.shard) }); i >= 0 {
 		o := g.standbys[i]
 		g.standbys = append(slices.Delete(g.standbys, i, i+1), o)
 		o.suggestMove(o.shard)

@@ -1,4 +1,4 @@
-package gateway
+package kernel
 
 import (
 	"time"
@@ -16,23 +16,23 @@ const starvedBytes = 256 << 10
 
 // noteVainPoll has the shards end the claims that they spare for silent workers (leader/sparing.go), once a worker's poll has found no job.
 func (r *Request) noteVainPoll(reply *wire.Reply) {
-	g := r.gateway
+	g := r.Gateway
 	if !r.ForJobs || r.Op != wire.OpRdp || reply.Code != "" || reply.Count > 0 {
 		return
 	}
-	key := r.queryKey()
-	if g.starved[key] || len(g.starved)*len(key.pattern) > starvedBytes {
+	key := r.QueryKey()
+	if g.starved[key] || len(g.starved)*len(key.Pattern) > starvedBytes {
 		return
 	}
 	g.starved[key] = true
 	var calls []*link.Call
-	for _, shard := range r.knownSpan().Shards() {
-		calls = append(calls, g.links.Call(shard, &command.Starved{Query: key.query()}, nil))
+	for _, shard := range r.KnownSpan().Shards() {
+		calls = append(calls, g.Links.Call(shard, &command.Starved{Query: key.Query()}, nil))
 	}
-	g.after(starvedEvery, func() {
+	g.Later(starvedEvery, func() {
 		delete(g.starved, key)
 		for _, call := range calls {
-			g.links.Withdraw(call, nil)
+			g.Links.Withdraw(call, nil)
 		}
 	})
 }

@@ -1,4 +1,4 @@
-package gateway
+package leases
 
 import (
 	"github.com/shardline/shardline/internal/core/threshold"
@@ -9,30 +9,32 @@ import (
 // A client may list any number of claims, and none need exist. So they are reported a part at a time, and the next part
 // waits until their shard has said which have ended. A list is never cut, since a live worker would lose the jobs.
 
-// While mostArrivals listed claims wait, a client with a list of more than shortList must come back later.
-var mostArrivals, shortList = 1 << 21, threshold.Of(8192, 4)
+// While MostArrivals listed claims wait, a client with a list of more than ShortList must come back later.
+var MostArrivals, ShortList = 1 << 21, threshold.Of(8192, 4)
 
-var errManyArrivals = errcode.New(errcode.Overloaded, "this node is still taking in the claims of other clients")
+// ErrManyArrivals refuses a list of claims for now.
+var ErrManyArrivals = errcode.New(errcode.Overloaded, "this node is still taking in the claims of other clients")
 
-func (g *leaseKeeper) hasMostArrivals() bool {
-	if g.listedClaims >= mostArrivals {
+// HasMostArrivals reports whether no further list of claims can be taken in for now.
+func (g *Keeper) HasMostArrivals() bool {
+	if g.listedClaims >= MostArrivals {
 		for _, s := range g.holdings {
 			s.dropListsOfClosed()
 		}
 	}
-	return g.listedClaims >= mostArrivals
+	return g.listedClaims >= MostArrivals
 }
 
-// listRefusal is nil if there is room for a Hello's list.
-func (g *leaseKeeper) listRefusal(claims []wire.ClaimID) *errcode.Error {
-	if g.hasMostArrivals() && len(claims) > shortList {
-		return errManyArrivals
+// ListRefusal is nil if there is room for a Hello's list.
+func (g *Keeper) ListRefusal(claims []wire.ClaimID) *errcode.Error {
+	if g.HasMostArrivals() && len(claims) > ShortList {
+		return ErrManyArrivals
 	}
 	return nil
 }
 
-// resumeClaims has the claims that a client brings held, if they are in force.
-func (g *leaseKeeper) resumeClaims(c *holder, claims []wire.ClaimID) {
+// ResumeClaims has the claims that a client brings held, if they are in force.
+func (g *Keeper) ResumeClaims(c *Holder, claims []wire.ClaimID) {
 	if len(claims) == 0 {
 		return
 	}
@@ -44,7 +46,7 @@ func (g *leaseKeeper) resumeClaims(c *holder, claims []wire.ClaimID) {
 	}
 	for shard, secrets := range byShard {
 		if len(secrets) > 0 {
-			g.holdingsOn(uint32(shard)).addListed(c, secrets)
+			g.On(uint32(shard)).addListed(c, secrets)
 		}
 	}
 }

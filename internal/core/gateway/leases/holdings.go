@@ -1,4 +1,4 @@
-package gateway
+package leases
 
 import (
 	"maps"
@@ -15,7 +15,7 @@ import (
 
 // holding is the claims of one connection on one shard.
 type holding struct {
-	client *holder
+	client *Holder
 	claims claimSet
 	// untold are claims that must be reported, in order. With isUntold, all must.
 	untold   []uint64
@@ -33,9 +33,9 @@ type freshClaims struct {
 	at           time.Duration
 }
 
-// holdings are those of one shard.
-type holdings struct {
-	keeper       *leaseKeeper
+// Holdings are those of one shard.
+type Holdings struct {
+	keeper       *Keeper
 	shard        uint32
 	byConnection map[uint64]*holding
 	// fresh wait for a while, since most jobs of a fast campaign end before they need a report.
@@ -47,15 +47,16 @@ type holdings struct {
 	reporter
 }
 
-func (g *leaseKeeper) holdingsOn(shard uint32) *holdings {
+// On returns the holdings of one shard.
+func (g *Keeper) On(shard uint32) *Holdings {
 	for next := uint32(len(g.holdings)); next <= shard; next++ {
-		g.holdings = append(g.holdings, &holdings{keeper: g, shard: next, byConnection: map[uint64]*holding{}})
+		g.holdings = append(g.holdings, &Holdings{keeper: g, shard: next, byConnection: map[uint64]*holding{}})
 	}
 	return g.holdings[shard]
 }
 
 // of returns a client's holding, which it may have to make.
-func (s *holdings) of(c *holder) *holding {
+func (s *Holdings) of(c *Holder) *holding {
 	if c.connection == 0 {
 		c.connection = s.keeper.newConnectionID()
 	}
@@ -69,7 +70,7 @@ func (s *holdings) of(c *holder) *holding {
 }
 
 // newConnectionID counts up from a random start, so that no other gateway has the same IDs.
-func (g *leaseKeeper) newConnectionID() uint64 {
+func (g *Keeper) newConnectionID() uint64 {
 	if g.lastConnection == 0 {
 		g.lastConnection = g.env.Random()>>1 | 1
 	}
@@ -77,14 +78,14 @@ func (g *leaseKeeper) newConnectionID() uint64 {
 	return g.lastConnection
 }
 
-// addWon holds the claims of one outcome. The client may have gone.
-func (s *holdings) addWon(c *holder, first, count uint64, isFirstCopy bool) {
+// AddWon holds the claims of one outcome. The client may have gone.
+func (s *Holdings) AddWon(c *Holder, first, count uint64, isFirstCopy bool) {
 	h, source := s.of(c), command.ClaimRetried
 	if isFirstCopy {
 		source = command.ClaimKnown
 	}
 	h.claims.add(first, count, source)
-	if c.isOpen() {
+	if c.IsOpen() {
 		s.fresh = append(s.fresh, freshClaims{h, first, count, s.keeper.env.Now()})
 		return
 	}
@@ -94,16 +95,16 @@ func (s *holdings) addWon(c *holder, first, count uint64, isFirstCopy bool) {
 	s.enqueue(h)
 }
 
-func (s *holdings) addListed(c *holder, secrets []uint64) {
+func (s *Holdings) addListed(c *Holder, secrets []uint64) {
 	h := s.of(c)
 	h.listed = append(h.listed, secrets...)
 	s.keeper.listedClaims += len(secrets)
 	s.enqueue(h)
 }
 
-func (s *holdings) enqueue(h *holding) {
+func (s *Holdings) enqueue(h *holding) {
 	queue := &s.closed
-	if h.client.isOpen() {
+	if h.client.IsOpen() {
 		queue = &s.open
 	}
 	if h.queue != queue {
@@ -112,19 +113,19 @@ func (s *holdings) enqueue(h *holding) {
 }
 
 // retell has all of a holding's claims reported again.
-func (s *holdings) retell(h *holding) {
+func (s *Holdings) retell(h *holding) {
 	h.isUntold = true
 	s.enqueue(h)
 }
 
-func (s *holdings) retellAll() {
+func (s *Holdings) retellAll() {
 	for _, connection := range slices.Sorted(maps.Keys(s.byConnection)) {
 		s.retell(s.byConnection[connection])
 	}
 }
 
 // drop forgets some claims of a connection.
-func (s *holdings) drop(connection uint64, secrets ...uint64) {
+func (s *Holdings) drop(connection uint64, secrets ...uint64) {
 	h := s.byConnection[connection]
 	if h == nil {
 		return
@@ -146,13 +147,13 @@ type recentEnds struct {
 func (e *recentEnds) has(secret uint64) bool { return e.newer[secret] || e.older[secret] }
 
 func (e *recentEnds) tick(now time.Duration) {
-	if now-e.agedAt >= mostHeartbeats*heartbeatEvery {
+	if now-e.agedAt >= MostHeartbeats*HeartbeatEvery {
 		*e = recentEnds{older: e.newer, agedAt: now}
 	}
 }
 
-// noteEnded takes the claims that a client's request has ended.
-func (s *holdings) noteEnded(c *holder, secrets []uint64) {
+// NoteEnded takes the claims that a client's request has ended.
+func (s *Holdings) NoteEnded(c *Holder, secrets []uint64) {
 	var own claimSet
 	if h := s.byConnection[c.connection]; h != nil {
 		own = h.claims
@@ -167,9 +168,9 @@ func (s *holdings) noteEnded(c *holder, secrets []uint64) {
 }
 
 // dropListsOfClosed leaves the claims that departed clients have brought to the gateways that had them before.
-func (s *holdings) dropListsOfClosed() {
+func (s *Holdings) dropListsOfClosed() {
 	for _, h := range slices.Concat(s.open, s.closed) {
-		if len(h.listed) > 0 && !h.client.isOpen() {
+		if len(h.listed) > 0 && !h.client.IsOpen() {
 			s.keeper.listedClaims -= len(h.listed)
 			h.listed = nil
 			s.drop(h.client.connection)
@@ -177,8 +178,8 @@ func (s *holdings) dropListsOfClosed() {
 	}
 }
 
-// closeHoldings has the end of the connection reported.
-func (g *leaseKeeper) closeHoldings(c *holder) {
+// Close has the end of the connection reported.
+func (g *Keeper) Close(c *Holder) {
 	if c.holdings == 0 {
 		return
 	}
@@ -189,8 +190,8 @@ func (g *leaseKeeper) closeHoldings(c *holder) {
 	}
 }
 
-// mayHold is for a claim that the client has won or listed on this connection. It is false only once that has ended.
-func (g *leaseKeeper) mayHold(c *holder, claim wire.ClaimID) bool {
+// MayHold is for a claim that the client has won or listed on this connection. It is false only once that has ended.
+func (g *Keeper) MayHold(c *Holder, claim wire.ClaimID) bool {
 	if all := g.holdings; int(claim.Shard) < len(all) {
 		if h := all[claim.Shard].byConnection[c.connection]; h != nil {
 			if h.claims.has(claim.Secret) || len(h.listed) > 0 {
@@ -201,6 +202,7 @@ func (g *leaseKeeper) mayHold(c *holder, claim wire.ClaimID) bool {
 	return false
 }
 
-func (g *leaseKeeper) holdsClaims() bool {
-	return slices.ContainsFunc(g.holdings, func(s *holdings) bool { return len(s.byConnection) > 0 })
+// HoldsClaims reports whether any connection has a claim.
+func (g *Keeper) HoldsClaims() bool {
+	return slices.ContainsFunc(g.holdings, func(s *Holdings) bool { return len(s.byConnection) > 0 })
 }

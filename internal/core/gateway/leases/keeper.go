@@ -1,4 +1,5 @@
-package gateway
+// Package leases keeps claims alive while their workers are connected, and tells workers of the claims that they have lost.
+package leases
 
 import (
 	"github.com/shardline/shardline/internal/core/env"
@@ -8,13 +9,13 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// leaseKeeper keeps the claims of one gateway's clients alive. Its methods are called on the loop.
-type leaseKeeper struct {
+// Keeper keeps the claims of one gateway's clients alive. Its methods are called on the loop.
+type Keeper struct {
 	env     env.Env
 	links   *link.Links
 	cluster viewer
 	// holdings are by shard, and lastConnection is the latest ID that one of their holders got.
-	holdings       []*holdings
+	holdings       []*Holdings
 	lastConnection uint64
 	// listedClaims counts those that clients have brought, and that are yet to be reported.
 	listedClaims int
@@ -22,22 +23,23 @@ type leaseKeeper struct {
 
 type viewer interface{ View() *topology.View }
 
-func newLeaseKeeper(e env.Env, links *link.Links, cluster viewer) *leaseKeeper {
-	return &leaseKeeper{env: e, links: links, cluster: cluster}
+// New returns a keeper that holds no claim.
+func New(e env.Env, links *link.Links, cluster viewer) *Keeper {
+	return &Keeper{env: e, links: links, cluster: cluster}
 }
 
-// holderConn is what a keeper needs of a client's connection.
-type holderConn interface {
-	isOpen() bool
-	state() command.ConnectionState
-	// beingEnded returns the secrets of a shard's claims that the client's unanswered requests end.
-	beingEnded(shard uint32) []uint64
-	tellLost([]wire.ClaimID)
+// Conn is what a keeper needs of a client's connection.
+type Conn interface {
+	IsOpen() bool
+	State() command.ConnectionState
+	// BeingEnded returns the secrets of a shard's claims that the client's unanswered requests end.
+	BeingEnded(shard uint32) []uint64
+	TellLost([]wire.ClaimID)
 }
 
-// holder is one connection, which may hold claims on any shard.
-type holder struct {
-	holderConn
+// Holder is one connection, which may hold claims on any shard.
+type Holder struct {
+	Conn
 	// id, number and hearsLosses are its Hello's Client, Number and Losses.
 	id          uint64
 	number      uint32
@@ -47,17 +49,18 @@ type holder struct {
 	holdings   int
 }
 
-func newHolder(conn holderConn, hello *wire.Hello) holder {
-	return holder{holderConn: conn, id: hello.Client, number: hello.Number, hearsLosses: hello.Losses}
+// NewHolder returns the holder for a new connection.
+func NewHolder(conn Conn, hello *wire.Hello) Holder {
+	return Holder{Conn: conn, id: hello.Client, number: hello.Number, hearsLosses: hello.Losses}
 }
 
-// holdsAny reports whether the connection has a claim that is not known to have ended.
-func (c *holder) holdsAny() bool { return c.holdings > 0 }
+// HoldsAny reports whether the connection has a claim that is not known to have ended.
+func (c *Holder) HoldsAny() bool { return c.holdings > 0 }
 
 // Connection is the ID by which shards know the holder, or 0 if it has held no claim.
-func (c *holder) Connection() uint64 { return c.connection }
+func (c *Holder) Connection() uint64 { return c.connection }
 
-// unreported returns how many listed claims wait to be reported, and how many open connections wait for their turn at a shard.
-func (g *leaseKeeper) unreported(shard uint32) (claims, connections int) {
-	return g.listedClaims, len(g.holdingsOn(shard).open)
+// Unreported returns how many listed claims wait to be reported, and how many open connections wait for their turn at a shard.
+func (g *Keeper) Unreported(shard uint32) (claims, connections int) {
+	return g.listedClaims, len(g.On(shard).open)
 }

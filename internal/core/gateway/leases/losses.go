@@ -1,4 +1,4 @@
-package gateway
+package leases
 
 import (
 	"slices"
@@ -12,11 +12,11 @@ import (
 // and the gateway reports them to each new leader, so a notice that was lost is given again. See models/lost_claims.pml.
 
 // dropEnded forgets the claims that a leader's answer lists, and tells their clients.
-func (s *holdings) dropEnded(a *command.Answer) {
-	var losers []*holder
-	lost := map[*holder][]wire.ClaimID{}
+func (s *Holdings) dropEnded(a *command.Answer) {
+	var losers []*Holder
+	lost := map[*Holder][]wire.ClaimID{}
 	for pair := range slices.Chunk(a.Claims, 2) {
-		if h := s.byConnection[pair[0]]; h != nil && h.client.hearsLosses && h.client.isOpen() && h.claims.has(pair[1]) {
+		if h := s.byConnection[pair[0]]; h != nil && h.client.hearsLosses && h.client.IsOpen() && h.claims.has(pair[1]) {
 			if lost[h.client] == nil {
 				losers = append(losers, h.client)
 			}
@@ -27,13 +27,13 @@ func (s *holdings) dropEnded(a *command.Answer) {
 	for _, c := range losers {
 		// A finish is answered only once its results are stored, so a heartbeat may tell of it first.
 		ending := claimSet{}
-		for _, secret := range c.beingEnded(s.shard) {
+		for _, secret := range c.BeingEnded(s.shard) {
 			ending.add(secret, 1, command.ClaimKnown)
 		}
 		claims := slices.DeleteFunc(lost[c], func(claim wire.ClaimID) bool { return ending.has(claim.Secret) })
 		for some := range slices.Chunk(claims, wire.ListedClaims) {
-			if c.isOpen() {
-				c.tellLost(some)
+			if c.IsOpen() {
+				c.TellLost(some)
 			}
 		}
 	}

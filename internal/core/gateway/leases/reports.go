@@ -1,4 +1,4 @@
-package gateway
+package leases
 
 import (
 	"slices"
@@ -12,10 +12,10 @@ import (
 // heartbeats. It has one report under way for each shard, so a slow leader gets no more to do.
 
 const (
-	// heartbeatEvery is well under the silence that a leader logs, also when a large cluster doubles it.
-	heartbeatEvery = 250 * time.Millisecond
-	// mostHeartbeats may be unanswered. A gateway that hears no answers cannot report ends, so it must not keep claims alive.
-	mostHeartbeats = 8
+	// HeartbeatEvery is well under the silence that a leader logs, also when a large cluster doubles it.
+	HeartbeatEvery = 250 * time.Millisecond
+	// MostHeartbeats may be unanswered. A gateway that hears no answers cannot report ends, so it must not keep claims alive.
+	MostHeartbeats = 8
 	// freshFor is how long a new claim goes without a report at least. Those that last are gathered for as long again.
 	freshFor = 250 * time.Millisecond
 )
@@ -23,8 +23,8 @@ const (
 var (
 	// freshPerReport keeps a report far below the size of a message between nodes.
 	freshPerReport = threshold.Of(1<<16, 8)
-	// queuedPerTick is shared by the shards, so that no turn is long. queuedPerTurn is one connection's part of a report.
-	queuedPerTick, queuedPerTurn = threshold.Of(8192, 8), threshold.Of(256, 2)
+	// QueuedPerTick is shared by the shards, so that no turn is long. queuedPerTurn is one connection's part of a report.
+	QueuedPerTick, queuedPerTurn = threshold.Of(8192, 8), threshold.Of(256, 2)
 )
 
 // reporter is what a shard's leader has been told.
@@ -36,10 +36,11 @@ type reporter struct {
 	isReporting          bool
 }
 
-func (s *holdings) hasQueue() bool { return len(s.open)+len(s.closed) > 0 }
+func (s *Holdings) hasQueue() bool { return len(s.open)+len(s.closed) > 0 }
 
-func (g *leaseKeeper) tickHoldings() {
-	queues, beatGap := 0, heartbeatEvery
+// Tick sends the reports and heartbeats that are due.
+func (g *Keeper) Tick() {
+	queues, beatGap := 0, HeartbeatEvery
 	for _, s := range g.holdings {
 		if s.hasQueue() && !s.isReporting {
 			queues++
@@ -51,16 +52,16 @@ func (g *leaseKeeper) tickHoldings() {
 	for _, s := range g.holdings {
 		s.ended.tick(g.env.Now())
 		if !s.isReporting {
-			s.report(max(queuedPerTick/max(queues, 1), 4*queuedPerTurn))
+			s.report(max(QueuedPerTick/max(queues, 1), 4*queuedPerTurn))
 		}
-		if s.heartbeats < mostHeartbeats && g.env.Now() >= s.beatAt {
+		if s.heartbeats < MostHeartbeats && g.env.Now() >= s.beatAt {
 			s.beatAt = g.env.Now() - g.env.Now()%beatGap + beatGap // All shards' heartbeats share a turn.
 			s.beat()
 		}
 	}
 }
 
-func (s *holdings) beat() {
+func (s *Holdings) beat() {
 	beat := &command.Heartbeat{Token: s.token, Heard: s.heard, Retrying: s.retryingClients()}
 	if hasReported := s.token != 0 && len(s.byConnection) > 0; !hasReported && len(beat.Retrying) == 0 {
 		return
@@ -75,7 +76,7 @@ func (s *holdings) beat() {
 }
 
 // wasAccepted reports whether the leader knew the token of a call. If not, it knows nothing of this gateway.
-func (s *holdings) wasAccepted(sent uint64, a *command.Answer) bool {
+func (s *Holdings) wasAccepted(sent uint64, a *command.Answer) bool {
 	if a.Token != sent && s.token == sent {
 		s.token, s.heard = a.Token, 0
 		s.retellAll()
@@ -85,7 +86,7 @@ func (s *holdings) wasAccepted(sent uint64, a *command.Answer) bool {
 
 // report sends the fresh claims that are due, and about `most` from the queues. Open connections get the larger
 // part, so that a worker's arrival is usually known before its departure.
-func (s *holdings) report(most int) {
+func (s *Holdings) report(most int) {
 	now := s.keeper.env.Now()
 	hasFresh := len(s.fresh) > 0 && now >= max(s.freshAt, s.fresh[0].at+freshFor)
 	if !hasFresh && !s.hasQueue() {
@@ -110,7 +111,7 @@ func (s *holdings) report(most int) {
 	})
 }
 
-func (s *holdings) addFresh(report *command.Report, now time.Duration) {
+func (s *Holdings) addFresh(report *command.Report, now time.Duration) {
 	for count := 0; count < freshPerReport; {
 		if len(s.fresh) == 0 || now < s.fresh[0].at+freshFor {
 			s.freshAt = now + freshFor
@@ -118,7 +119,7 @@ func (s *holdings) addFresh(report *command.Report, now time.Duration) {
 		}
 		won := s.fresh[0]
 		s.fresh[0], s.fresh = freshClaims{}, s.fresh[1:]
-		if count++; won.holding.client.isOpen() && len(won.holding.claims) > 0 {
+		if count++; won.holding.client.IsOpen() && len(won.holding.claims) > 0 {
 			count += int(won.count)
 			for i := range won.count {
 				won.holding.addTo(report, won.first+i)
@@ -128,7 +129,7 @@ func (s *holdings) addFresh(report *command.Report, now time.Duration) {
 }
 
 // addQueued gives the holdings of a queue their turns, and returns how many claims those came to.
-func (s *holdings) addQueued(report *command.Report, queue *[]*holding, most int) (count int) {
+func (s *Holdings) addQueued(report *command.Report, queue *[]*holding, most int) (count int) {
 	for len(*queue) > 0 && count < max(most, 1) {
 		h := (*queue)[0]
 		(*queue)[0], *queue = nil, (*queue)[1:]
@@ -148,7 +149,7 @@ func (s *holdings) addQueued(report *command.Report, queue *[]*holding, most int
 }
 
 // takeTurn returns the next claims that a holding has to report.
-func (s *holdings) takeTurn(h *holding) []uint64 {
+func (s *Holdings) takeTurn(h *holding) []uint64 {
 	if h.isUntold {
 		h.untold, h.isUntold = slices.Collect(h.claims.sorted()), false
 	}
@@ -178,14 +179,14 @@ func (h *holding) addTo(report *command.Report, secret uint64) {
 	source := h.claims.sourceOf(secret)
 	if n := len(report.Holdings); n == 0 || report.Holdings[n-1].Connection != h.client.connection || report.Holdings[n-1].Source != source {
 		c := h.client
-		report.Holdings = append(report.Holdings, command.Holding{Connection: c.connection, Client: c.id, Number: c.number, State: c.state(), Source: source})
+		report.Holdings = append(report.Holdings, command.Holding{Connection: c.connection, Client: c.id, Number: c.number, State: c.State(), Source: source})
 	}
 	last := &report.Holdings[len(report.Holdings)-1]
 	last.Claims = append(last.Claims, secret)
 }
 
 // noteAnswered forgets what the shard's log now has.
-func (s *holdings) noteAnswered(report *command.Report) {
+func (s *Holdings) noteAnswered(report *command.Report) {
 	for _, told := range report.Holdings {
 		switch h := s.byConnection[told.Connection]; {
 		case told.State != command.ConnectionOpen:

@@ -1,4 +1,4 @@
-package gateway
+package leases
 
 import (
 	"maps"
@@ -16,14 +16,14 @@ type retry struct {
 	call   *link.Call
 }
 
-// noteRetry has heartbeats name a client for as long as its call is unsent.
-func (g *leaseKeeper) noteRetry(client uint64, call *link.Call) {
-	s := g.holdingsOn(call.Shard())
+// NoteRetry has heartbeats name a client for as long as its call is unsent.
+func (g *Keeper) NoteRetry(client uint64, call *link.Call) {
+	s := g.On(call.Shard())
 	s.retries = append(s.retries, retry{client, call})
 }
 
 // retryingClients returns, in order, those whose retries still wait.
-func (s *holdings) retryingClients() []uint64 {
+func (s *Holdings) retryingClients() []uint64 {
 	if s.retries = slices.DeleteFunc(s.retries, func(r retry) bool { return !r.call.Unsent() }); len(s.retries) == 0 {
 		s.retries = nil
 		return nil

@@ -1,9 +1,10 @@
-package gateway
+package manage
 
 import (
 	"errors"
 	"slices"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -11,7 +12,7 @@ import (
 
 // catalogCommand is an admin command that the catalog runs.
 type catalogCommand struct {
-	Request
+	kernel.Request
 	// mayHaveRun is set once an earlier step or try may have changed something.
 	mayHaveRun bool
 }
@@ -24,7 +25,7 @@ func (o *catalogCommand) inDoubt(err error) error {
 	return errcode.New(errcode.OutcomeUnknown, "the command may have taken effect, and is safe to repeat: %v", errcode.OfLaterStep(err))
 }
 
-func (o *catalogCommand) start() { o.run(func(body []byte) { o.reply(&wire.Reply{Body: body}) }) }
+func (o *catalogCommand) Start() { o.run(func(body []byte) { o.Reply(&wire.Reply{Body: body}) }) }
 
 // run asks the catalog for the client's own command, and goes on if that succeeds.
 func (o *catalogCommand) run(next func(body []byte)) {
@@ -33,7 +34,7 @@ func (o *catalogCommand) run(next func(body []byte)) {
 			err = o.inDoubt(err)
 		}
 		if err != nil {
-			o.fail(err)
+			o.Fail(err)
 		} else {
 			next(body)
 		}
@@ -42,8 +43,8 @@ func (o *catalogCommand) run(next func(body []byte)) {
 
 // ask runs a command of the catalog. A setting that names no version gets this node's (cluster/choices.go), which must be the latest.
 func (o *catalogCommand) ask(command string, body []byte, done func([]byte, error)) {
-	if o.changesSetting() {
-		o.afterSync(func() { o.send(command, body, done) })
+	if o.ChangesSetting() {
+		o.AfterSync(func() { o.send(command, body, done) })
 	} else {
 		o.send(command, body, done)
 	}
@@ -56,15 +57,15 @@ func (o *catalogCommand) send(command string, body []byte, done func([]byte, err
 		slices.Contains([]string{admin.CreateSpace, admin.SetSpace, admin.Pause, admin.Unpause, admin.DropSpace, admin.EmptySpace, admin.ListSpaces}, o.Name)
 	answered := func() {}
 	if waits {
-		answered = o.moveIfUnanswered()
+		answered = o.MoveIfUnanswered()
 	}
-	o.gateway.cluster.Admin(command, body, func(reply []byte, err error) {
+	o.Gateway.Cluster.Admin(command, body, func(reply []byte, err error) {
 		answered()
 		switch {
-		case o.ended:
+		case o.Ended():
 		case err != nil && waits && slices.Contains([]errcode.Code{errcode.Timeout, errcode.OutcomeUnknown}, errcode.From(err).Code):
 			o.mayHaveRun = admin.ChangesCatalog(o.Name)
-			o.suggestMoveToCatalog()
+			o.SuggestMoveToCatalog()
 			o.ask(command, body, done)
 		default:
 			done(reply, err)

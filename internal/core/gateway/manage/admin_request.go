@@ -1,4 +1,4 @@
-package gateway
+package manage
 
 import (
 	"encoding/json"
@@ -15,7 +15,7 @@ func (o *catalogCommand) identifiedBody() []byte {
 	if err := json.Unmarshal(o.Body, &members); err != nil || members == nil {
 		return o.Body // The command takes none, or the cluster refuses it.
 	}
-	id := xxhash.Sum64(fmt.Appendf(nil, "%d %d %d %s %s", o.client.id, o.Slot, o.Seq, o.Name, o.Body))
+	id := xxhash.Sum64(fmt.Appendf(nil, "%d %d %d %s %s", o.Client.ID(), o.Slot, o.Seq, o.Name, o.Body))
 	members["request"] = strconv.AppendUint(nil, id, 10)
 	body, _ := json.Marshal(members) // it was just decoded
 	return body

@@ -1,10 +1,11 @@
-package gateway
+package manage
 
 import (
 	"bytes"
 	"encoding/json"
 	"fmt"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -12,28 +13,29 @@ import (
 )
 
 // bagShow answers with a bag's settings and span.
-type bagShow struct{ readOnly }
+type bagShow struct{ kernel.ReadOnly }
 
-func (o *bagShow) check(*preparer) error {
-	_, err := o.placement.BagOf(o.Pattern)
+func (o *bagShow) Validate(*kernel.Preparer) error {
+	_, err := o.Placement.BagOf(o.Pattern)
 	return err
 }
 
-func (o *bagShow) start() {
-	o.afterSync(func() { o.findBagSpan(o.replyBagSpan, func(refusal *command.Outcome) { o.conclude(0, refusal) }) })
+func (o *bagShow) Start() {
+	found := func(span admin.BagSpan) { replyBagSpan(&o.Request, span) }
+	o.AfterSync(func() { findBagSpan(&o.Request, found, func(refusal *command.Outcome) { o.Conclude(0, refusal) }) })
 }
 
 // findBagSpan asks the bag's home.
-func (r *Request) findBagSpan(found func(admin.BagSpan), refused func(*command.Outcome)) {
-	view, home := r.gateway.cluster.View(), r.span.Home()
-	span := admin.BagSpan{Width: view.Width(r.Space, r.signature), Shards: []uint32{home}}
-	r.call(home, &command.Spans{Space: r.Space}, func(a *command.Answer) {
+func findBagSpan(r *kernel.Request, found func(admin.BagSpan), refused func(*command.Outcome)) {
+	view, home := r.Gateway.Cluster.View(), r.Span.Home()
+	span := admin.BagSpan{Width: view.Width(r.Space, r.Signature), Shards: []uint32{home}}
+	r.Call(home, &command.Spans{Space: r.Space}, func(a *command.Answer) {
 		if a.Outcome.Status != command.Done {
 			refused(&a.Outcome)
 			return
 		}
 		for _, bag := range a.Wide.Bags {
-			if string(bag.Signature) != string(r.signature) {
+			if string(bag.Signature) != string(r.Signature) {
 				continue
 			}
 			for _, part := range bag.Parts {
@@ -42,17 +44,17 @@ func (r *Request) findBagSpan(found func(admin.BagSpan), refused func(*command.O
 				}
 			}
 		}
-		r.call(home, &command.Describe{Bag: r.bag()}, func(a *command.Answer) {
+		r.Call(home, &command.Describe{Bag: bagOf(r)}, func(a *command.Answer) {
 			if a.Outcome.Status != command.Done {
 				refused(&a.Outcome)
 				return
 			}
 			// The home follows the catalog, unless a recovery has taken that back in time.
-			if span.Cap = view.Cap(r.Space, r.signature); a.Shown.Description.Cap.Serial > span.Serial {
+			if span.Cap = view.Cap(r.Space, r.Signature); a.Shown.Description.Cap.Serial > span.Serial {
 				span.Cap = admin.Cap(a.Shown.Description.Cap)
 			}
 			span.Serial = 0
-			if intent := view.Intent(r.Space, r.signature); intent.IsOpen() {
+			if intent := view.Intent(r.Space, r.Signature); intent.IsOpen() {
 				intent.Cap.Serial = 0
 				span.Pending = &intent.Cap
 			}
@@ -61,11 +63,11 @@ func (r *Request) findBagSpan(found func(admin.BagSpan), refused func(*command.O
 	})
 }
 
-func (r *Request) bag() command.Bag { return command.Bag{Space: r.Space, Signature: r.signature} }
+func bagOf(r *kernel.Request) command.Bag { return command.Bag{Space: r.Space, Signature: r.Signature} }
 
-func (r *Request) replyBagSpan(span admin.BagSpan) {
+func replyBagSpan(r *kernel.Request, span admin.BagSpan) {
 	body, _ := json.Marshal(span) // plain data
-	r.reply(&wire.Reply{Body: body, Changed: r.gateway.cluster.View().IsListed(r.Space, r.signature)})
+	r.Reply(&wire.Reply{Body: body, Changed: r.Gateway.Cluster.View().IsListed(r.Space, r.Signature)})
 }
 
 // bagSet has the catalog record a bag's settings, which its home then follows. It answers as bagShow does, once the home has begun to.
@@ -74,30 +76,32 @@ type bagSet struct {
 	choice admin.BagChoice
 	// cap has no Serial if the bag's is to stay as it is. See caps.go.
 	cap admin.Cap
-	// lastSerial is the highest on the bag's shards.
+	// lastSerial is the highest serial of a cap on the bag's shards.
 	lastSerial uint64
 }
 
-func (o *bagSet) check(*preparer) error {
+var _ kernel.Setting = (*bagSet)(nil)
+
+func (o *bagSet) Validate(*kernel.Preparer) error {
 	if err := json.Unmarshal(o.Body, &o.choice); err != nil {
 		return errcode.New(errcode.Invalid, "the bag's settings are malformed: %v", err)
 	}
 	o.choice.Space, o.choice.Pattern, o.choice.After = o.Space, o.Pattern, 0
-	signature, err := o.placement.BagOf(o.Pattern)
+	signature, err := o.Placement.BagOf(o.Pattern)
 	if err == nil {
 		o.cap, err = o.choice.Cap(signature)
 	}
 	return err
 }
 
-func (o *bagSet) start() {
+func (o *bagSet) Start() {
 	if o.cap.Serial == 0 {
 		o.record(o.awaitHome)
 		return
 	}
-	o.afterSync(func() {
-		if o.gateway.clusterVersion() < wire.Version6 && o.cap.Keep > 0 {
-			o.fail(wire.ErrNeedsUpgrade)
+	o.AfterSync(func() {
+		if o.Gateway.ClusterVersion() < wire.Version6 && o.cap.Keep > 0 {
+			o.Fail(wire.ErrNeedsUpgrade)
 		} else {
 			o.checkCap(func() { o.record(func() { o.awaitCap(o.awaitHome) }) })
 		}
@@ -110,26 +114,26 @@ func (o *bagSet) record(next func()) {
 	body := fmt.Appendf(bytes.TrimSuffix(o.identifiedBody(), []byte("}")), `,"after":%d}`, o.lastSerial)
 	o.ask(admin.SetBag, body, func(_ []byte, err error) {
 		if err != nil {
-			o.fail(err)
+			o.Fail(err)
 		} else {
 			next()
 		}
 	})
 }
 
-func (*bagSet) isSetting() {}
+func (*bagSet) IsSetting() {}
 
-func (o *bagSet) cancel() {
-	o.fail(errcode.New(errcode.OutcomeUnknown, "the bag's settings may have changed, or may yet change once all shards are up, and it is safe to set them again"))
+func (o *bagSet) OnCancel() {
+	o.Fail(errcode.New(errcode.OutcomeUnknown, "the bag's settings may have changed, or may yet change once all shards are up, and it is safe to set them again"))
 }
 
 func (o *bagSet) awaitHome() {
-	o.findBagSpan(func(span admin.BagSpan) {
-		open, shards := len(span.Shards)-len(span.Draining), int(o.gateway.cluster.View().Shards)
+	findBagSpan(&o.Request, func(span admin.BagSpan) {
+		open, shards := len(span.Shards)-len(span.Draining), int(o.Gateway.Cluster.View().Shards)
 		if width := o.choice.Width; span.Width == width && (width == admin.Wide && open < min(2, shards) || width == admin.Ordered && open > 1) {
-			o.after(0, o.awaitHome)
+			o.Later(0, o.awaitHome)
 		} else {
-			o.replyBagSpan(span)
+			replyBagSpan(&o.Request, span)
 		}
-	}, func(*command.Outcome) { o.fail(wire.ErrDroppedMeanwhile) })
+	}, func(*command.Outcome) { o.Fail(wire.ErrDroppedMeanwhile) })
 }

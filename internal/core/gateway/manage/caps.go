@@ -1,6 +1,7 @@
-package gateway
+package manage
 
 import (
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -12,33 +13,33 @@ import (
 
 // askSpan sends a command to each shard of the request's bag.
 func (o *catalogCommand) askSpan(c command.Command, hear func(*command.Answer), refused func(*command.Outcome), done func()) {
-	shards := &sweep{request: &o.Request, span: o.knownSpan(), done: done}
-	shards.ask = func(shard uint32) {
-		o.call(shard, c, func(a *command.Answer) {
+	shards := &kernel.Sweep{Request: &o.Request, Span: o.KnownSpan(), Done: done}
+	shards.Ask = func(shard uint32) {
+		o.Call(shard, c, func(a *command.Answer) {
 			if a.Outcome.Status != command.Done {
 				refused(&a.Outcome)
 				return
 			}
 			hear(a)
-			shards.hear(shard, a)
-			shards.advance()
+			shards.Hear(shard, a)
+			shards.Advance()
 		})
 	}
-	shards.start()
+	shards.Start()
 }
 
 // checkCap goes on with next unless the bag has jobs, or tuples that its owner has not agreed to lose.
 func (o *bagSet) checkCap(next func()) {
 	var all command.Description
-	o.askSpan(&command.Describe{Bag: o.bag()}, func(a *command.Answer) {
+	o.askSpan(&command.Describe{Bag: bagOf(&o.Request)}, func(a *command.Answer) {
 		part := a.Shown.Description
 		all.Tuples, all.HasJobs = all.Tuples+part.Tuples, all.HasJobs || part.HasJobs
 		if part.Cap.Serial > all.Cap.Serial {
 			all.Cap = part.Cap
 		}
-	}, func(refusal *command.Outcome) { o.conclude(0, refusal) }, func() {
+	}, func(refusal *command.Outcome) { o.Conclude(0, refusal) }, func() {
 		if err := judgeCap(o.cap, o.choice.Confirm, &all); err != nil {
-			o.fail(err)
+			o.Fail(err)
 			return
 		}
 		o.lastSerial = all.Cap.Serial
@@ -48,18 +49,18 @@ func (o *bagSet) checkCap(next func()) {
 
 // awaitCap goes on once the intent that the catalog has now, or a later choice, has become the bag's cap on all its shards.
 func (o *bagSet) awaitCap(next func()) {
-	intent := o.gateway.cluster.View().Intent(o.Space, o.signature)
+	intent := o.Gateway.Cluster.View().Intent(o.Space, o.Signature)
 	var look func()
 	look = func() {
-		view := o.gateway.cluster.View()
+		view := o.Gateway.Cluster.View()
 		_, exists := view.SpaceByID(o.Space)
 		switch {
 		case !exists:
-			o.fail(wire.ErrDroppedMeanwhile)
-		case o.cap.Keep > 0 && view.Cap(o.Space, o.signature).Serial < intent.Cap.Serial:
-			o.after(0, look)
-		case o.cap.Keep > 0 && view.Intent(o.Space, o.signature).IsRefused:
-			o.spreadCap(func() { o.fail(errBagOfJobs) }) // which ends the bars
+			o.Fail(wire.ErrDroppedMeanwhile)
+		case o.cap.Keep > 0 && view.Cap(o.Space, o.Signature).Serial < intent.Cap.Serial:
+			o.Later(0, look)
+		case o.cap.Keep > 0 && view.Intent(o.Space, o.Signature).IsRefused:
+			o.spreadCap(func() { o.Fail(errBagOfJobs) }) // which ends the bars
 		default:
 			o.spreadCap(next)
 		}
@@ -84,8 +85,8 @@ func judgeCap(asked admin.Cap, isConfirmed bool, bag *command.Description) error
 
 // spreadCap tells the home first, so that a part which joins the span later opens under this cap.
 func (o *bagSet) spreadCap(next func()) {
-	set := &command.SetCap{Bag: o.bag(), Cap: command.Cap(o.gateway.cluster.View().Cap(o.Space, o.signature))}
-	o.call(o.span.Home(), set, func(*command.Answer) {
-		o.askSpan(set, func(*command.Answer) {}, func(*command.Outcome) { o.fail(wire.ErrDroppedMeanwhile) }, next)
+	set := &command.SetCap{Bag: bagOf(&o.Request), Cap: command.Cap(o.Gateway.Cluster.View().Cap(o.Space, o.Signature))}
+	o.Call(o.Span.Home(), set, func(*command.Answer) {
+		o.askSpan(set, func(*command.Answer) {}, func(*command.Outcome) { o.Fail(wire.ErrDroppedMeanwhile) }, next)
 	})
 }

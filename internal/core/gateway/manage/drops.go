@@ -1,4 +1,4 @@
-package gateway
+package manage
 
 import (
 	"encoding/json"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/admin"
@@ -23,35 +24,35 @@ const resumeDropsEvery = uint64(2 * time.Second / env.TickInterval)
 // spaceDrop drops or empties a space.
 type spaceDrop struct{ catalogCommand }
 
-func (o *spaceDrop) start() {
+func (o *spaceDrop) Start() {
 	var target admin.Space
 	if err := json.Unmarshal(o.Body, &target); err != nil {
-		o.fail(err)
+		o.Fail(err)
 		return
 	}
-	o.afterSync(func() { o.endSpace(target) })
+	o.AfterSync(func() { o.endSpace(target) })
 }
 
 // endSpace takes the three steps for one ID. If an empty retired that ID first, a drop goes on
 // to the ID that the space has now. An empty need not: the other one fell within its own call.
 func (o *spaceDrop) endSpace(target admin.Space) {
-	g := o.gateway
+	g := o.Gateway
 	body, _ := json.Marshal(target) // plain data
 	forget := func() {
 		o.ask(o.Name, body, func(reply []byte, err error) {
-			switch heir, emptied := g.cluster.View().Heir(target.ID, target.Name); {
+			switch heir, emptied := g.Cluster.View().Heir(target.ID, target.Name); {
 			case err != nil:
-				o.fail(o.inDoubt(err))
+				o.Fail(o.inDoubt(err))
 			case emptied && o.Name == admin.DropSpace:
 				o.endSpace(admin.Space{ID: heir, Name: target.Name})
-			case emptied && len(g.cluster.View().Pauses()[heir]) > 0:
-				o.logPauses(heir, func() { o.reply(&wire.Reply{Body: reply}) })
+			case emptied && len(g.Cluster.View().Pauses()[heir]) > 0:
+				o.logPauses(heir, func() { o.Reply(&wire.Reply{Body: reply}) })
 			default:
-				o.reply(&wire.Reply{Body: reply})
+				o.Reply(&wire.Reply{Body: reply})
 			}
 		})
 	}
-	if _, exists := g.cluster.View().SpaceByID(target.ID); !exists {
+	if _, exists := g.Cluster.View().SpaceByID(target.ID); !exists {
 		forget()
 		return
 	}
@@ -64,24 +65,24 @@ func (o *spaceDrop) endSpace(target admin.Space) {
 		switch {
 		case err != nil && errcode.From(err).Code == errcode.Overloaded:
 			// A note that gave way to another drop's gets this answer if it is logged again after that drop has ended.
-			o.afterSync(func() {
-				if _, exists := g.cluster.View().SpaceByID(target.ID); exists {
-					o.fail(o.inDoubt(err))
+			o.AfterSync(func() {
+				if _, exists := g.Cluster.View().SpaceByID(target.ID); exists {
+					o.Fail(o.inDoubt(err))
 				} else {
 					forget()
 				}
 			})
 		case err != nil && errcode.From(err).Code != errcode.Exists && errcode.From(err).Code != errcode.TooLarge: // a full catalog needs the drop
-			o.fail(o.inDoubt(err))
+			o.Fail(o.inDoubt(err))
 		default:
 			o.mayHaveRun = true
-			callAllShards(g, &command.Drop{Space: target.ID}, o.call, forget)
+			callAllShards(g, &command.Drop{Space: target.ID}, o.Call, forget)
 		}
 	})
 }
 
-func callAllShards(g *Gateway, c command.Command, call func(uint32, command.Command, link.Handler), done func()) {
-	pending := g.cluster.View().Shards
+func callAllShards(g *kernel.Gateway, c command.Command, call func(uint32, command.Command, link.Handler), done func()) {
+	pending := g.Cluster.View().Shards
 	for shard := range pending {
 		call(shard, c, func(*command.Answer) {
 			pending--
@@ -92,10 +93,10 @@ func callAllShards(g *Gateway, c command.Command, call func(uint32, command.Comm
 	}
 }
 
-// resumeDrops takes up one noted drop at a time. One that is still running loses nothing by that.
-func (g *manageRoom) resumeDrops() {
-	view := g.cluster.View()
-	if g.ticks%resumeDropsEvery != 0 || g.resumingDrop || view == nil || !g.links.Leads(0) {
+// ResumeDrops takes up one noted drop at a time. One that is still running loses nothing by that.
+func (g *Room) ResumeDrops() {
+	view := g.Cluster.View()
+	if g.Ticks()%resumeDropsEvery != 0 || g.resumingDrop || view == nil || !g.Links.Leads(0) {
 		return
 	}
 	for _, note := range view.Settings() {
@@ -106,10 +107,10 @@ func (g *manageRoom) resumeDrops() {
 			continue
 		}
 		g.resumingDrop = true
-		call := func(shard uint32, c command.Command, handler link.Handler) { g.links.Call(shard, c, handler) }
+		call := func(shard uint32, c command.Command, handler link.Handler) { g.Links.Call(shard, c, handler) }
 		callAllShards(g.Gateway, &command.Drop{Space: id}, call, func() {
 			body, _ := json.Marshal(admin.Space{ID: id}) // plain data
-			g.cluster.Admin(note.Value, body, func([]byte, error) { g.resumingDrop = false })
+			g.Cluster.Admin(note.Value, body, func([]byte, error) { g.resumingDrop = false })
 		})
 		return
 	}

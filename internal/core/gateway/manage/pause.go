@@ -1,8 +1,9 @@
-package gateway
+package manage
 
 import (
 	"encoding/json"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -12,29 +13,31 @@ import (
 // pauseChange has the catalog record a pause or its end, and answers once every shard has logged that. Any shard may get a part of the bag.
 type pauseChange struct{ catalogCommand }
 
-func (o *pauseChange) start() { o.run(func([]byte) { o.tellShards() }) }
+var _ kernel.Setting = (*pauseChange)(nil)
 
-func (o *pauseChange) cancel() { o.stopAsking() }
+func (o *pauseChange) Start() { o.run(func([]byte) { o.tellShards() }) }
+
+func (o *pauseChange) OnCancel() { o.stopAsking() }
 
 func (o *catalogCommand) stopAsking() {
-	o.fail(errcode.New(errcode.OutcomeUnknown, "the catalog or some shard has not answered in time; the command may yet take effect, and is safe to repeat"))
+	o.Fail(errcode.New(errcode.OutcomeUnknown, "the catalog or some shard has not answered in time; the command may yet take effect, and is safe to repeat"))
 }
 
 func (o *pauseChange) tellShards() {
 	var asked admin.PauseChange
 	_ = json.Unmarshal(o.Body, &asked) // the catalog has accepted it
-	space, exists := o.gateway.cluster.View().SpaceByName(asked.Name)
+	space, exists := o.Gateway.Cluster.View().SpaceByName(asked.Name)
 	if !exists {
-		o.fail(wire.ErrDroppedMeanwhile)
+		o.Fail(wire.ErrDroppedMeanwhile)
 		return
 	}
-	o.logPauses(space.ID, func() { o.replyJSON(space) })
+	o.logPauses(space.ID, func() { o.ReplyJSON(space) })
 }
 
 // logPauses has every shard log which bags of a space are paused.
 func (o *catalogCommand) logPauses(space uint64, done func()) {
-	view := o.gateway.cluster.View()
-	callAllShards(o.gateway, command.NewPause(space, view.ClusterID, view.Version, view.Pauses()[space]), o.call, done)
+	view := o.Gateway.Cluster.View()
+	callAllShards(o.Gateway, command.NewPause(space, view.ClusterID, view.Version, view.Pauses()[space]), o.Call, done)
 }
 
-func (*pauseChange) isSetting() {}
+func (*pauseChange) IsSetting() {}

@@ -1,20 +1,23 @@
-package gateway
+// Package manage serves the requests that read or change the catalog: spaces, quotas, pauses and the settings of bags.
+package manage
 
 import (
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// manageRoom finishes the drops of spaces that other nodes have begun.
-type manageRoom struct {
-	*Gateway
+// Room finishes the drops of spaces that other nodes have begun.
+type Room struct {
+	*kernel.Gateway
 	resumingDrop bool
 }
 
-func newManageRoom(g *Gateway) *manageRoom { return &manageRoom{Gateway: g} }
+// New returns the room of one gateway.
+func New(g *kernel.Gateway) *Room { return &Room{Gateway: g} }
 
-// operationFor returns the operation of a request that reads or changes the catalog.
-func (*manageRoom) operationFor(r *wire.Request) operation {
+// OperationFor returns the operation of a request that reads or changes the catalog.
+func (*Room) OperationFor(r *wire.Request) kernel.Operation {
 	switch r.Op {
 	case wire.OpSpace:
 		return new(spaceLookup)
@@ -27,7 +30,7 @@ func (*manageRoom) operationFor(r *wire.Request) operation {
 	}
 }
 
-func newAdminOperation(name string) operation {
+func newAdminOperation(name string) kernel.Operation {
 	switch name {
 	case admin.ListSpaces:
 		return new(spaceList)

@@ -1,10 +1,11 @@
-package gateway
+package manage
 
 import (
 	"encoding/json"
 	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -22,48 +23,50 @@ const (
 // spaceList adds the spaces' sizes to the catalog's list, if it is asked to.
 type spaceList struct{ catalogCommand }
 
-func (o *spaceList) start() {
+func (o *spaceList) Start() {
 	var query admin.SpaceQuery
 	_ = json.Unmarshal(o.Body, &query) // It is optional.
 	switch {
 	case query.Cached:
-		o.replyJSON(o.gateway.cluster.View().Spaces())
+		o.ReplyJSON(o.Gateway.Cluster.View().Spaces())
 		return
 	case query.Name != "":
-		o.afterSync(func() { o.replyNamed(query.Name) })
+		o.AfterSync(func() { o.replyNamed(query.Name) })
 		return
 	}
 	o.run(func(body []byte) {
 		var spaces []admin.Space
 		if !query.Sizes || json.Unmarshal(body, &spaces) != nil {
-			o.reply(&wire.Reply{Body: body})
+			o.Reply(&wire.Reply{Body: body})
 			return
 		}
-		o.inTurn(listing, func() { o.measure(spaces, &command.Measure{}, sizesTimeout, func() { o.replyJSON(spaces) }) })
+		o.InTurn(kernel.Listing, func() { o.measure(spaces, &command.Measure{}, sizesTimeout, func() { o.ReplyJSON(spaces) }) })
 	})
 }
 
 func (o *spaceList) replyNamed(name string) {
-	view := o.gateway.cluster.View()
+	view := o.Gateway.Cluster.View()
 	space, _ := view.SpaceByName(name)
 	space.Name, space.Version = name, admin.Version(view.Version)
-	o.replyJSON([]admin.Space{space})
+	o.ReplyJSON([]admin.Space{space})
 }
 
 // spaceSet changes a space's quota or share, and answers once the shards' leaders go by that.
 type spaceSet struct{ catalogCommand }
 
-func (*spaceSet) isSetting() {}
+var _ kernel.Setting = (*spaceSet)(nil)
 
-func (o *spaceSet) cancel() { o.stopAsking() }
+func (*spaceSet) IsSetting() {}
 
-func (o *spaceSet) start() {
+func (o *spaceSet) OnCancel() { o.stopAsking() }
+
+func (o *spaceSet) Start() {
 	o.run(func(body []byte) {
 		spaces := make([]admin.Space, 1)
 		_ = json.Unmarshal(body, &spaces[0]) // this node has encoded it
 		var asked admin.SpaceChange
 		_ = json.Unmarshal(o.Body, &asked) // the catalog has accepted it
-		measure, done := &command.Measure{Catalog: o.gateway.cluster.View().Version}, func() { o.replyJSON(spaces[0]) }
+		measure, done := &command.Measure{Catalog: o.Gateway.Cluster.View().Version}, func() { o.ReplyJSON(spaces[0]) }
 		if asked.MaxBytes == nil || *asked.MaxBytes <= 0 {
 			o.measure(spaces, measure, easingTimeout, done)
 			return
@@ -75,7 +78,7 @@ func (o *spaceSet) start() {
 
 // measure adds up the sizes of spaces, from the shards that answer in time. A timeout of 0 waits for all.
 func (o *catalogCommand) measure(spaces []admin.Space, measure *command.Measure, timeout time.Duration, done func()) {
-	byID, pending := map[uint64]*admin.Space{}, o.gateway.cluster.View().Shards
+	byID, pending := map[uint64]*admin.Space{}, o.Gateway.Cluster.View().Shards
 	for i := range spaces {
 		byID[spaces[i].ID], spaces[i].Bytes = &spaces[i], new(int64)
 	}
@@ -87,10 +90,10 @@ func (o *catalogCommand) measure(spaces []admin.Space, measure *command.Measure,
 	})
 	var ask func(shard uint32)
 	ask = func(shard uint32) {
-		o.call(shard, measure, func(a *command.Answer) {
+		o.Call(shard, measure, func(a *command.Answer) {
 			var sizes command.Sizes
 			if _, err := sizes.UnmarshalMsg(a.Body); a.Outcome.Status != command.Done || err != nil {
-				o.after(min((o.gateway.env.Now()-o.began)/16, longestMeasureGap), func() { ask(shard) })
+				o.Later(min((o.Gateway.Env.Now()-o.Began())/16, longestMeasureGap), func() { ask(shard) })
 				return
 			}
 			for _, size := range sizes {
@@ -107,6 +110,6 @@ func (o *catalogCommand) measure(spaces []admin.Space, measure *command.Measure,
 		ask(shard)
 	}
 	if timeout > 0 {
-		o.after(timeout, end)
+		o.Later(timeout, end)
 	}
 }

@@ -1,19 +1,20 @@
-package gateway
+// Package memory has the accounts of a gateway's memory, and shares one of them among the patterns that requests wait for.
+package memory
 
 const (
-	// requestBytes is about what a waiting request holds, apart from copies of its pattern and of its other bytes.
-	requestBytes = 1024
-	// shardBytesHeld is about what a call to one of many shards holds, apart from the shardCopies of its pattern.
-	shardBytesHeld, shardCopies = 2560, 3
+	// RequestBytes is about what a waiting request holds, apart from copies of its pattern and of its other bytes.
+	RequestBytes = 1024
+	// ShardBytesHeld is about what a call to one of many shards holds, apart from the ShardCopies of its pattern.
+	ShardBytesHeld, ShardCopies = 2560, 3
 )
 
-// account is some of a gateway's memory.
-type account struct{ used, limit int }
+// Account is some of a gateway's memory.
+type Account struct{ Used, Limit int }
 
-// fannedBytes is what asking so many shards for a pattern holds.
-func fannedBytes(shards, patternBytes int) int {
-	return shards * (shardBytesHeld + shardCopies*patternBytes)
+// FannedBytes is what asking so many shards for a pattern holds.
+func FannedBytes(shards, patternBytes int) int {
+	return shards * (ShardBytesHeld + ShardCopies*patternBytes)
 }
 
-// entryBytes is about what an entry of a table takes in memory, apart from its patterns and tuples.
-const entryBytes = 256
+// EntryBytes is about what an entry of a table takes in memory, apart from its patterns and tuples.
+const EntryBytes = 256

@@ -1,4 +1,4 @@
-package gateway
+package memory
 
 import (
 	"container/list"
@@ -17,27 +17,27 @@ const (
 	// queuedTurns bounds the queue, and so the time in which every pattern has had a turn.
 	queuedTurns = 7
 	// openedPerTurn bounds the memory, and so the calls, that a turn of the loop gives to the queue.
-	openedPerTurn = 2048 * shardBytesHeld
+	openedPerTurn = 2048 * ShardBytesHeld
 )
 
-// tenant is a pool or a probe.
+// tenant is a reservation pool or a probe, which needs a place.
 type tenant interface {
-	// resume makes its calls, and suspend withdraws them and has it wait for another place, or end.
-	resume()
-	suspend()
-	tenancy() tenancy
+	// Resume makes its calls, and suspend withdraws them and has it wait for another place, or end.
+	Resume()
+	Suspend()
+	Tenancy() Tenancy
 }
 
-// tenancy is how much a tenant needs its place.
-type tenancy struct {
-	// idle has no waiter, and popular has several, or a worker.
-	idle, popular bool
-	// dry has heard from every shard that there is no match. restless has had a match or cannot reach a shard.
-	dry, restless bool
+// Tenancy is how much a tenant needs its place.
+type Tenancy struct {
+	// Idle has no waiter, and Popular has several, or a worker.
+	Idle, Popular bool
+	// Dry has heard from every shard that there is no match. Restless has had a match or cannot reach a shard.
+	Dry, Restless bool
 }
 
-// place is a tenant's standing. It is in at most one list.
-type place struct {
+// Place is the memory that a tenant holds or waits for. It is in at most one list.
+type Place struct {
 	tenant  tenant
 	bytes   int
 	list    *list.List
@@ -45,73 +45,77 @@ type place struct {
 	since   time.Duration
 }
 
-// places is the share of a gateway's memory for pools and probes.
-type places struct {
-	account
+// Places is the share of a gateway's memory for pools and probes.
+type Places struct {
+	Account
 	// held is in the order of their turns' starts. Newcomers and returning tenants are served alternately.
 	held, newcomers, returning list.List
 	queuedBytes, queueLimit    int
 	newcomersTurn              bool
 }
 
-func (ps *places) newPlace(t tenant, bytes int) place {
-	return place{tenant: t, bytes: min(bytes, ps.limit/2)}
+// NewPlace returns a place that its tenant has yet to enter.
+func (ps *Places) NewPlace(t tenant, bytes int) Place {
+	return Place{tenant: t, bytes: min(bytes, ps.Limit/2)}
 }
 
-// resize is for a tenant whose shards have changed. If that overfills the share, the next tick makes room.
-func (ps *places) resize(p *place, bytes int) {
-	growth := min(bytes, ps.limit/2) - p.bytes
+// Resize is for a tenant whose shards have changed. If that overfills the share, the next tick makes room.
+func (ps *Places) Resize(p *Place, bytes int) {
+	growth := min(bytes, ps.Limit/2) - p.bytes
 	p.bytes += growth
-	if ps.holds(p) {
-		ps.used += growth
+	if ps.Holds(p) {
+		ps.Used += growth
 	} else if p.list != nil {
 		ps.queuedBytes += growth
 	}
 }
 
 // hasRoomFor needs no more than half of the limit, which may have shrunk since the place was sized.
-func (ps *places) hasRoomFor(p *place) bool { return ps.used+min(p.bytes, ps.limit/2) <= ps.limit }
+func (ps *Places) hasRoomFor(p *Place) bool { return ps.Used+min(p.bytes, ps.Limit/2) <= ps.Limit }
 
-func (ps *places) isQueueFull() bool { return ps.queuedBytes >= ps.queueLimit }
+// IsQueueFull reports whether new patterns should be refused.
+func (ps *Places) IsQueueFull() bool { return ps.queuedBytes >= ps.queueLimit }
 
-func (ps *places) holds(p *place) bool { return p.list == &ps.held }
+// Holds reports whether a tenant has its place now.
+func (ps *Places) Holds(p *Place) bool { return p.list == &ps.held }
 
-// enter reports whether a tenant has its place at once. Otherwise it is resumed later.
-func (ps *places) enter(p *place, now time.Duration) bool {
+// Enter reports whether a tenant has its place at once. Otherwise it is resumed later.
+func (ps *Places) Enter(p *Place, now time.Duration) bool {
 	if ps.queuedBytes > 0 || !ps.hasRoomFor(p) {
 		ps.queue(p, &ps.newcomers)
 		return false
 	}
-	ps.hold(p, now)
+	ps.Hold(p, now)
 	return true
 }
 
-func (ps *places) hold(p *place, now time.Duration) {
-	ps.leave(p)
+// Hold gives a tenant its place at once, even if there is no room.
+func (ps *Places) Hold(p *Place, now time.Duration) {
+	ps.Leave(p)
 	p.list, p.element, p.since = &ps.held, ps.held.PushBack(p), now
-	ps.used += p.bytes
+	ps.Used += p.bytes
 }
 
-func (ps *places) queue(p *place, in *list.List) {
-	ps.leave(p)
+func (ps *Places) queue(p *Place, in *list.List) {
+	ps.Leave(p)
 	p.list, p.element = in, in.PushBack(p)
 	ps.queuedBytes += p.bytes
 }
 
-// hurry has a tenant that waits go next.
-func (ps *places) hurry(p *place) {
-	if p.list != nil && !ps.holds(p) {
+// Hurry has a tenant that waits go next.
+func (ps *Places) Hurry(p *Place) {
+	if p.list != nil && !ps.Holds(p) {
 		p.list.MoveToFront(p.element)
 	}
 }
 
-// leave gives up a place, or the wait for one. It may be repeated.
-func (ps *places) leave(p *place) {
+// Leave gives up a place, or the wait for one. It may be repeated.
+func (ps *Places) Leave(p *Place) {
 	switch {
 	case p.list == nil:
 		return
-	case ps.holds(p):
-		ps.used -= p.bytes
+	case ps.Holds(p):
+		ps.Used -= p.bytes
 	default:
 		ps.queuedBytes -= p.bytes
 	}
@@ -119,67 +123,67 @@ func (ps *places) leave(p *place) {
 	p.list, p.element = nil, nil
 }
 
-// flush resumes the tenants that there is room for.
-func (ps *places) flush(now time.Duration) {
+// Flush resumes the tenants that there is room for.
+func (ps *Places) Flush(now time.Duration) {
 	for opened := 0; ps.queuedBytes > 0 && opened < openedPerTurn; {
 		next := ps.returning.Front()
 		if next == nil || ps.newcomersTurn && ps.newcomers.Len() > 0 {
 			next = ps.newcomers.Front()
 		}
-		p := next.Value.(*place)
+		p := next.Value.(*Place)
 		if !ps.hasRoomFor(p) {
 			return
 		}
 		ps.newcomersTurn, opened = !ps.newcomersTurn, opened+p.bytes
-		ps.hold(p, now)
-		p.tenant.resume()
+		ps.Hold(p, now)
+		p.tenant.Resume()
 	}
 }
 
-// tick makes room. Idle pools leave a quarter of the share free, so that newcomers seldom wait for a tick.
-func (ps *places) tick(now time.Duration) {
-	if ps.used+ps.queuedBytes <= ps.limit/4*3 {
+// Tick makes room. Idle pools leave a quarter of the share free, so that newcomers seldom wait for a tick.
+func (ps *Places) Tick(now time.Duration) {
+	if ps.Used+ps.queuedBytes <= ps.Limit/4*3 {
 		return
 	}
-	var idle, spent []*place
+	var idle, spent []*Place
 	kept := 0
 	for e := ps.held.Front(); e != nil; e = e.Next() {
-		p := e.Value.(*place)
-		switch t, age := p.tenant.tenancy(), now-p.since; {
-		case t.popular && kept+p.bytes <= ps.limit/2:
+		p := e.Value.(*Place)
+		switch t, age := p.tenant.Tenancy(), now-p.since; {
+		case t.Popular && kept+p.bytes <= ps.Limit/2:
 			kept += p.bytes
-		case t.idle:
+		case t.Idle:
 			idle = append(idle, p)
-		case t.dry && age >= shortTurn, t.restless && age >= longTurn:
+		case t.Dry && age >= shortTurn, t.Restless && age >= longTurn:
 			spent = append(spent, p)
 		}
 	}
 	wanted := ps.queuedBytes
 	for _, p := range idle {
-		if ps.used+wanted > ps.limit/4*3 && ps.holds(p) {
-			p.tenant.suspend()
+		if ps.Used+wanted > ps.Limit/4*3 && ps.Holds(p) {
+			p.tenant.Suspend()
 		}
 	}
 	ended := 0
 	for _, p := range spent {
-		if wanted > 0 && ps.used+wanted > ps.limit && ended < openedPerTurn && ps.holds(p) {
+		if wanted > 0 && ps.Used+wanted > ps.Limit && ended < openedPerTurn && ps.Holds(p) {
 			ended += p.bytes
-			p.tenant.suspend()
+			p.tenant.Suspend()
 		}
 	}
 }
 
-// limitQueue bounds the queue by the share's full size.
-func (ps *places) limitQueue(shareBytes int) { ps.queueLimit = queuedTurns * shareBytes }
+// LimitQueue bounds the queue by the share's full size.
+func (ps *Places) LimitQueue(shareBytes int) { ps.queueLimit = queuedTurns * shareBytes }
 
-// hasQueue reports whether any tenant waits for a place.
-func (ps *places) hasQueue() bool { return ps.queuedBytes > 0 }
+// HasQueue reports whether any tenant waits for a place.
+func (ps *Places) HasQueue() bool { return ps.queuedBytes > 0 }
 
-// requeue has a tenant whose turn has ended wait for the next.
-func (ps *places) requeue(p *place) { ps.queue(p, &ps.returning) }
+// Requeue has a tenant whose turn has ended wait for the next.
+func (ps *Places) Requeue(p *Place) { ps.queue(p, &ps.returning) }
 
-// isEntered reports whether the tenant has its place, or waits for it.
-func (p *place) isEntered() bool { return p.list != nil }
+// IsEntered reports whether the tenant has its place, or waits for it.
+func (p *Place) IsEntered() bool { return p.list != nil }
 
 // Bytes is the size of the place.
-func (p *place) Bytes() int { return p.bytes }
+func (p *Place) Bytes() int { return p.bytes }

@@ -1,9 +1,12 @@
-package gateway
+// Package probes shares the search for a match among the requests that have the same open pattern.
+package probes
 
 import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
+	"github.com/shardline/shardline/internal/core/gateway/memory"
 	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/probe"
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -18,42 +21,43 @@ const workMemory = time.Second
 // silentHomeEvery is how often a probe looks whether the home of a wide bag has fallen silent.
 const silentHomeEvery = 500 * time.Millisecond
 
-// prober has the probes of one gateway.
-type prober struct {
-	*Gateway
+// Room has the probes of one gateway.
+type Room struct {
+	*kernel.Gateway
 	probes map[probeKey]*probeQueue
 	unrest probe.Unrest
 	// hasPlacedTakers reports whether a reservation pool for the query has a place in memory.
-	hasPlacedTakers func(queryKey) bool
+	hasPlacedTakers func(kernel.QueryKey) bool
 }
 
-// newProber does not call hasPlacedTakers, which reports whether a reservation pool for a query has a place in memory.
-func newProber(g *Gateway, hasPlacedTakers func(queryKey) bool) *prober {
-	return &prober{Gateway: g, probes: map[probeKey]*probeQueue{}, hasPlacedTakers: hasPlacedTakers}
+// New does not call hasPlacedTakers, which reports whether a reservation pool for a query has a place in memory.
+func New(g *kernel.Gateway, hasPlacedTakers func(kernel.QueryKey) bool) *Room {
+	return &Room{Gateway: g, probes: map[probeKey]*probeQueue{}, hasPlacedTakers: hasPlacedTakers}
 }
 
-// awaitsMatch reports whether some request waits for a match of the query.
-func (g *prober) awaitsMatch(key queryKey) bool {
-	return g.probes[probeKey{key, probeUntilMatch}] != nil
+// AwaitsMatch reports whether some request waits for a match of the query.
+func (g *Room) AwaitsMatch(key kernel.QueryKey) bool {
+	return g.probes[probeKey{key, UntilMatch}] != nil
 }
 
 // probeKey is what the requests that share a probe have in common.
 type probeKey struct {
-	queryKey
-	mode probeMode
+	kernel.QueryKey
+	mode Mode
 }
 
-type probeMode uint8
+// Mode says what ends a probe.
+type Mode uint8
 
 const (
-	// probeUntilMatch is round one alone, and ends with a match.
-	probeUntilMatch probeMode = iota + 1
-	// probeOnce ends with a match or None.
-	probeOnce
-	// probeNone is probeOnce for those who need only None, and ask again after a match. That match may have gone before they asked.
-	probeNone
-	// probeWork is probeNone, but takes claimed and finishing jobs for matches too.
-	probeWork
+	// UntilMatch is round one alone, and ends with a match.
+	UntilMatch Mode = iota + 1
+	// Once ends with a match or None.
+	Once
+	// OnlyNone is Once for those who need only None, and ask again after a match. That match may have gone before they asked.
+	OnlyNone
+	// ForWork is OnlyNone, but takes claimed and finishing jobs for matches too.
+	ForWork
 )
 
 // probeQueue is the probes of one query. At most one starts in a tick while another runs.
@@ -67,24 +71,24 @@ type probeQueue struct {
 	started int
 }
 
-// probeScope is where a probe looks, and for what. The key's pattern is those of all its stages.
-type probeScope struct {
+// Scope is where a probe looks, and for what. The key's pattern is those of all its stages.
+type Scope struct {
 	key    probeKey
 	stages []stage
 }
 
-// emptyScope has no pattern yet.
-func emptyScope(space uint64, area wire.Area) probeScope {
-	return probeScope{key: probeKey{queryKey: queryKey{space: space, area: area}}}
+// EmptyScope has no pattern yet.
+func EmptyScope(space uint64, area wire.Area) Scope {
+	return Scope{key: probeKey{QueryKey: kernel.QueryKey{Space: space, Area: area}}}
 }
 
-// scopeOf is the matches of a request's pattern.
-func scopeOf(r *Request) probeScope {
-	return probeScope{key: probeKey{queryKey: r.queryKey()}, stages: []stage{{r.Area, r.text, r.knownSpan()}}}
+// ScopeOf is the matches of a request's pattern.
+func ScopeOf(r *kernel.Request) Scope {
+	return Scope{key: probeKey{QueryKey: r.QueryKey()}, stages: []stage{{r.Area, r.Text, r.KnownSpan()}}}
 }
 
-// passOverPaused leaves the matches in paused bags out of the scope.
-func (s *probeScope) passOverPaused() { s.key.isForJobs = true }
+// PassOverPaused leaves the matches in paused bags out of the scope.
+func (s *Scope) PassOverPaused() { s.key.IsForJobs = true }
 
 // stage is a pattern and its span. A probe starts from the latest span that the gateway has heard of.
 type stage struct {
@@ -93,16 +97,16 @@ type stage struct {
 	span    span.Span
 }
 
-// include widens the scope to the matches of another pattern.
-func (s *probeScope) include(area wire.Area, pattern string, where span.Span) {
-	s.key.pattern += pattern // an encoded pattern shows where it ends, so the key stays unique
+// Include widens the scope to the matches of another pattern.
+func (s *Scope) Include(area wire.Area, pattern string, where span.Span) {
+	s.key.Pattern += pattern // an encoded pattern shows where it ends, so the key stays unique
 	s.stages = append(s.stages, stage{area, pattern, where})
 }
 
 // sharedProbe is one probe and the requests that wait for it.
 type sharedProbe struct {
-	probeScope
-	room  *prober
+	Scope
+	room  *Room
 	queue *probeQueue
 
 	members []probeMember
@@ -121,18 +125,18 @@ type sharedProbe struct {
 	stageAt []*stage
 	found   stage
 	// aside waits for a match on any shard while a home is silent.
-	aside probeSeat
+	aside Seat
 	// It starts only once it has a place.
-	place place
+	place memory.Place
 }
 
 type probeMember struct {
-	seat *probeSeat
+	seat *Seat
 	done func(*command.Outcome)
 }
 
-// probeSeat is an operation's place in a probe. The zero value is in none.
-type probeSeat struct {
+// Seat is an operation's place in a probe. The zero value is in none.
+type Seat struct {
 	probe *sharedProbe
 	// index is among the members, where it may have been before.
 	index int
@@ -142,20 +146,20 @@ type probeSeat struct {
 	found stage
 }
 
-// isTaken reports whether the seat is in a probe.
-func (s *probeSeat) isTaken() bool { return s.probe != nil }
+// IsTaken reports whether the seat is in a probe.
+func (s *Seat) IsTaken() bool { return s.probe != nil }
 
 // Lack is what no shard has, once a probe for work has ended with None.
-func (s *probeSeat) Lack() wire.Lack { return s.lack }
+func (s *Seat) Lack() wire.Lack { return s.lack }
 
-// foundIn returns the pattern that has work, once a probe for work has ended with some.
-func (s *probeSeat) foundIn() (area wire.Area, pattern string) { return s.found.area, s.found.pattern }
+// FoundIn returns the pattern that has work, once a probe for work has ended with some.
+func (s *Seat) FoundIn() (area wire.Area, pattern string) { return s.found.area, s.found.pattern }
 
-func (s *probeSeat) needs(shards func(uint32) bool) bool {
+func (s *Seat) Needs(shards func(uint32) bool) bool {
 	return s.probe != nil && s.probe.asksAny(shards)
 }
 
-func (s *probeSeat) leave() {
+func (s *Seat) Leave() {
 	p := s.probe
 	if p == nil {
 		return
@@ -166,13 +170,13 @@ func (s *probeSeat) leave() {
 	case p.left > 0:
 	case p.started:
 		p.finish(nil)
-	case p.place.isEntered():
-		p.resume()
+	case p.place.IsEntered():
+		p.Resume()
 	}
 }
 
-// probeFor calls done with a match, None or a refusal, unless the seat is left first.
-func (g *prober) probeFor(seat *probeSeat, scope probeScope, mode probeMode, done func(*command.Outcome)) {
+// Join calls done with a match, None or a refusal, unless the seat is left first.
+func (g *Room) Join(seat *Seat, scope Scope, mode Mode, done func(*command.Outcome)) {
 	scope.key.mode = mode
 	queue := g.probes[scope.key]
 	if queue == nil {
@@ -181,10 +185,10 @@ func (g *prober) probeFor(seat *probeSeat, scope probeScope, mode probeMode, don
 	}
 	p := queue.next
 	if p == nil {
-		p = &sharedProbe{probeScope: scope, room: g, queue: queue}
-		queue.next, p.place = p, g.places.newPlace(p, scope.fannedBytes())
+		p = &sharedProbe{Scope: scope, room: g, queue: queue}
+		queue.next, p.place = p, g.Places.NewPlace(p, scope.fannedBytes())
 		if queue.running > 0 {
-			g.after(0, p.start)
+			g.Later(0, p.start)
 		}
 	}
 	p.seat(probeMember{seat, done})
@@ -209,56 +213,56 @@ func (p *sharedProbe) takeMembers() (waiting []probeMember) {
 	return waiting
 }
 
-func (s *probeScope) fannedBytes() (total int) {
+func (s *Scope) fannedBytes() (total int) {
 	for _, stage := range s.stages {
-		total += fannedBytes(stage.span.Len(), len(stage.pattern))
+		total += memory.FannedBytes(stage.span.Len(), len(stage.pattern))
 	}
 	return total
 }
 
-func (s *probeScope) asksAny(shards func(uint32) bool) bool {
+func (s *Scope) asksAny(shards func(uint32) bool) bool {
 	return slices.ContainsFunc(s.stages, func(each stage) bool { return each.span.Any(shards) })
 }
 
 func (p *sharedProbe) start() {
 	switch g := p.room; {
-	case p.started || p.place.isEntered():
+	case p.started || p.place.IsEntered():
 	case p.left == 0:
-		p.resume()
-	case p.key.mode == probeNone && p.queue.running == 0 && g.hasPlacedTakers(p.key.queryKey):
+		p.Resume()
+	case p.key.mode == OnlyNone && p.queue.running == 0 && g.hasPlacedTakers(p.key.QueryKey):
 		// The pool's takers wait for this probe, which therefore shares its turn.
-		g.places.hold(&p.place, g.env.Now())
-		p.resume()
-	case g.places.enter(&p.place, g.env.Now()):
-		p.resume()
+		g.Places.Hold(&p.place, g.Env.Now())
+		p.Resume()
+	case g.Places.Enter(&p.place, g.Env.Now()):
+		p.Resume()
 	}
 }
 
-// suspend has the members wait for the queue's next probe, which may be this one again.
-func (p *sharedProbe) suspend() {
+// Suspend has the members wait for the queue's next probe, which may be this one again.
+func (p *sharedProbe) Suspend() {
 	p.stopRounds()
 	p.queue.running--
-	places, next := &p.room.places, p.queue.next
+	places, next := &p.room.Places, p.queue.next
 	if next == nil {
-		next = &sharedProbe{probeScope: p.probeScope, room: p.room, queue: p.queue}
-		p.queue.next, next.place = next, places.newPlace(next, p.place.bytes)
+		next = &sharedProbe{Scope: p.Scope, room: p.room, queue: p.queue}
+		p.queue.next, next.place = next, places.NewPlace(next, p.place.Bytes())
 	}
 	for _, member := range p.takeMembers() {
 		next.seat(member)
 	}
-	places.leave(&p.place)
-	if !next.place.isEntered() {
-		places.requeue(&next.place)
+	places.Leave(&p.place)
+	if !next.place.IsEntered() {
+		places.Requeue(&next.place)
 	}
 }
 
-func (p *sharedProbe) tenancy() tenancy {
-	t := tenancy{popular: p.left > 1, dry: p.key.mode == probeUntilMatch && p.rounds != nil && p.rounds.IsDry()}
-	t.restless = p.room.places.hasQueue() && p.asksAny(p.room.links.IsStuck)
+func (p *sharedProbe) Tenancy() memory.Tenancy {
+	t := memory.Tenancy{Popular: p.left > 1, Dry: p.key.mode == UntilMatch && p.rounds != nil && p.rounds.IsDry()}
+	t.Restless = p.room.Places.HasQueue() && p.asksAny(p.room.Links.IsStuck)
 	return t
 }
 
-func (p *sharedProbe) resume() {
+func (p *sharedProbe) Resume() {
 	p.started, p.queue.next = true, nil
 	p.queue.running++
 	p.queue.started++
@@ -283,15 +287,15 @@ func (p *sharedProbe) startRounds() {
 		shards = append(shards, each.span.Shards()...)
 		stages = append(stages, slices.Repeat([]*stage{each}, each.span.Len())...)
 	}
-	p.rounds = &probe.Probe{Links: g.links, Unrest: &g.unrest, Shards: shards, UntilMatch: p.follower != nil, IsForJobs: p.key.isForJobs, Pace: p.pace, Done: p.answered}
+	p.rounds = &probe.Probe{Links: g.Links, Unrest: &g.unrest, Shards: shards, UntilMatch: p.follower != nil, IsForJobs: p.key.IsForJobs, Pace: p.pace, Done: p.answered}
 	p.rounds.Watch = func(i int) *command.Watch {
 		key := p.key
-		key.area, key.pattern = stages[i].area, stages[i].pattern
-		return &command.Watch{Query: key.query(), InProgress: key.mode == probeWork}
+		key.Area, key.Pattern = stages[i].area, stages[i].pattern
+		return &command.Watch{Query: key.Query(), InProgress: key.mode == ForWork}
 	}
 	if p.follower == nil {
 		p.rounds.Heard = func(i int, a *command.Answer) {
-			if p.key.mode == probeWork && stages[i].area != wire.Loading {
+			if p.key.mode == ForWork && stages[i].area != wire.Loading {
 				p.lacks[i] = wire.Lack(a.Lacks)
 			}
 			if stages[i].span.IsStale(shards[i], a.Epoch) {
@@ -299,12 +303,12 @@ func (p *sharedProbe) startRounds() {
 			}
 		}
 	}
-	if p.key.mode == probeWork {
+	if p.key.mode == ForWork {
 		p.lacks = slices.Repeat([]wire.Lack{wire.LacksParked | wire.LacksOtherNumbers}, len(shards))
 	}
 	p.unchecked, p.none, p.stageAt = 0, nil, stages
 	p.rounds.Start()
-	if (p.key.mode == probeOnce || p.key.mode == probeNone) && len(p.stages[0].span.Homes()) > 0 {
+	if (p.key.mode == Once || p.key.mode == OnlyNone) && len(p.stages[0].span.Homes()) > 0 {
 		p.watchHomes(p.rounds)
 	}
 }
@@ -312,11 +316,11 @@ func (p *sharedProbe) startRounds() {
 // watchHomes keeps a silent home from hiding the matches on parts that the gateway has not heard of. "None" still needs that home.
 func (p *sharedProbe) watchHomes(rounds *probe.Probe) {
 	g := p.room
-	g.after(silentHomeEvery, func() {
+	g.Later(silentHomeEvery, func() {
 		switch {
 		case p.rounds != rounds || p.aside.probe != nil:
-		case slices.ContainsFunc(p.stages[0].span.Homes(), g.links.IsStuck):
-			g.probeFor(&p.aside, p.probeScope, probeUntilMatch, p.finish)
+		case slices.ContainsFunc(p.stages[0].span.Homes(), g.Links.IsStuck):
+			g.Join(&p.aside, p.Scope, UntilMatch, p.finish)
 		default:
 			p.watchHomes(rounds)
 		}
@@ -325,17 +329,17 @@ func (p *sharedProbe) watchHomes(rounds *probe.Probe) {
 
 func (p *sharedProbe) refreshStages() {
 	g := p.room
-	if p.key.mode == probeUntilMatch && p.follower == nil {
-		p.follower = g.spans.Follow(p.stages[0].span, func(span.Span) { p.startRounds() })
+	if p.key.mode == UntilMatch && p.follower == nil {
+		p.follower = g.Spans.Follow(p.stages[0].span, func(span.Span) { p.startRounds() })
 	}
 	p.stages = slices.Clone(p.stages) // They came with a request, which may use them again.
 	for i := range p.stages {
-		p.stages[i].span = g.spans.Current(p.stages[i].span)
+		p.stages[i].span = g.Spans.Current(p.stages[i].span)
 	}
 	if p.follower != nil {
 		p.stages[0].span = p.follower.Span
 	}
-	g.places.resize(&p.place, p.fannedBytes())
+	g.Places.Resize(&p.place, p.fannedBytes())
 }
 
 func (p *sharedProbe) stopRounds() {
@@ -346,29 +350,29 @@ func (p *sharedProbe) stopRounds() {
 		p.follower.Stop()
 	}
 	p.rounds, p.follower = nil, nil
-	p.aside.leave()
+	p.aside.Leave()
 }
 
 // pace begins with the shard that last had work, since a wait asks again and again while there is some.
 // A wait that knows of none may be over, and that has to be found out within the time-out of one request.
 func (p *sharedProbe) pace(round probe.Round, ask func(index int)) probe.Pacer {
-	switch g, patternBytes, count := p.room, len(p.key.pattern), len(p.rounds.Shards); {
+	switch g, patternBytes, count := p.room, len(p.key.Pattern), len(p.rounds.Shards); {
 	case round == probe.Confirming:
 		p.queue.foundWork = false
-		return g.fanOutWide(0, count, ask)
+		return g.FanOutWide(0, count, ask)
 	case p.queue.foundWork:
-		return g.fanOutFrom(p.queue.workAt%count, patternBytes, count, ask)
-	case p.key.mode == probeWork:
-		return g.fanOutWide(patternBytes, count, ask)
+		return g.FanOutFrom(p.queue.workAt%count, patternBytes, count, ask)
+	case p.key.mode == ForWork:
+		return g.FanOutWide(patternBytes, count, ask)
 	default:
-		return g.fanOutPattern(patternBytes, count, ask)
+		return g.FanOutPattern(patternBytes, count, ask)
 	}
 }
 
 // checkSpans asks a home what has changed, while the probe goes on. That starts again only if a shard has
 // joined its span, or if it waits for one that has left. stages has one for each of its shards.
 func (p *sharedProbe) checkSpans(stages []*stage, home uint32, epoch uint64) {
-	rounds, spans := p.rounds, p.room.spans
+	rounds, spans := p.rounds, p.room.Spans
 	awaitsLeaver := func() bool {
 		for i, shard := range rounds.Shards {
 			if !rounds.IsDryAt(i) && !spans.Current(stages[i].span).Has(shard) {
@@ -378,7 +382,7 @@ func (p *sharedProbe) checkSpans(stages []*stage, home uint32, epoch uint64) {
 		return false
 	}
 	p.unchecked++
-	spans.Catch(p.key.space, home, epoch, func(refusal *command.Outcome) {
+	spans.Catch(p.key.Space, home, epoch, func(refusal *command.Outcome) {
 		if p.rounds != rounds {
 			return
 		}
@@ -394,12 +398,12 @@ func (p *sharedProbe) checkSpans(stages []*stage, home uint32, epoch uint64) {
 }
 
 func (p *sharedProbe) answered(index int, a *command.Answer) {
-	p.queue.workAt, p.queue.foundWork = index, p.key.mode == probeWork && a.Outcome.Status == command.Done
+	p.queue.workAt, p.queue.foundWork = index, p.key.mode == ForWork && a.Outcome.Status == command.Done
 	if p.queue.foundWork {
 		p.found = *p.stageAt[index]
 	}
 	switch {
-	case a.Outcome.Status == command.Missed && p.key.isForJobs:
+	case a.Outcome.Status == command.Missed && p.key.IsForJobs:
 		p.startRounds()
 	case a.Outcome.Status == command.None && p.unchecked > 0:
 		p.none = new(a.Outcome)
@@ -419,7 +423,7 @@ func (p *sharedProbe) lackOfAll() wire.Lack {
 
 func (p *sharedProbe) finish(outcome *command.Outcome) {
 	p.stopRounds()
-	p.room.places.leave(&p.place)
+	p.room.Places.Leave(&p.place)
 	p.queue.running--
 	if p.queue.next != nil {
 		p.queue.next.start()
@@ -450,7 +454,7 @@ func (p *sharedProbe) dropQueue() {
 		delete(g.probes, key)
 		return
 	}
-	g.after(workMemory, func() {
+	g.Later(workMemory, func() {
 		if queue.started == started {
 			delete(g.probes, key)
 		}

@@ -1,4 +1,4 @@
-package gateway
+package probes
 
 import (
 	"slices"
@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/consensus"
+	"github.com/shardline/shardline/internal/core/gateway/gatewaytest"
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -44,26 +46,26 @@ func (s *scriptedShard) sayDry() {
 	s.watch.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Dry}, Token: s.token})
 }
 
-func newLoneProber(links *link.Links) *prober {
-	return newProber(newKernel(lone{}, links, nil, 1<<30, nil), func(queryKey) bool { return false })
+func newLoneProber(links *link.Links) *Room {
+	return New(kernel.New(gatewaytest.Lone{}, links, nil, 1<<30, nil), func(kernel.QueryKey) bool { return false })
 }
 
-func everywhere(shards int) probeScope {
-	return probeScope{stages: []stage{{span: span.Of(tuple.MustParsePattern(encodeValues(tuple.Int)), &tuple.Placement{Shards: uint32(shards)})}}}
+func everywhere(shards int) Scope {
+	return Scope{stages: []stage{{span: span.Of(tuple.MustParsePattern(gatewaytest.Encode(tuple.Int)), &tuple.Placement{Shards: uint32(shards)})}}}
 }
 
 func TestAWatchThatStartsAgainDuringRoundTwoCannotConfirmNone(t *testing.T) {
-	links := link.New(lone{}, loneRouter{})
+	links := link.New(gatewaytest.Lone{}, gatewaytest.LoneRouter{})
 	settle := func() {
 		for links.Flush() {
 		}
 	}
-	shards := make([]scriptedShard, 2*fanWidth)
+	shards := make([]scriptedShard, 2*kernel.FanWidth)
 	for i := range shards {
 		links.OpenServer(uint32(i), &shards[i])
 	}
 	var status command.Status
-	newLoneProber(links).probeFor(&probeSeat{}, everywhere(len(shards)), probeOnce, func(o *command.Outcome) { status = o.Status })
+	newLoneProber(links).Join(&Seat{}, everywhere(len(shards)), Once, func(o *command.Outcome) { status = o.Status })
 	settle()
 
 	// One shard that round two has yet to ask held a match under a new leader. That match went
@@ -85,15 +87,15 @@ func TestAWatchThatStartsAgainDuringRoundTwoCannotConfirmNone(t *testing.T) {
 }
 
 func TestAWaitAsksOnlyTheShardThatLastHadWork(t *testing.T) {
-	links := link.New(lone{}, loneRouter{})
-	shards := make([]scriptedShard, 2*fanWidth)
+	links := link.New(gatewaytest.Lone{}, gatewaytest.LoneRouter{})
+	shards := make([]scriptedShard, 2*kernel.FanWidth)
 	for i := range shards {
 		links.OpenServer(uint32(i), &shards[i])
 	}
 	g := newLoneProber(links)
 	countDry := func() (dry uint64) {
 		var status command.Status
-		g.probeFor(&probeSeat{}, everywhere(len(shards)), probeWork, func(o *command.Outcome) { status = o.Status })
+		g.Join(&Seat{}, everywhere(len(shards)), ForWork, func(o *command.Outcome) { status = o.Status })
 		for links.Flush() {
 		}
 		require.Equal(t, command.Done, status)

@@ -1,4 +1,4 @@
-package gateway
+package put
 
 import (
 	"slices"
@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/gatewaytest"
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -20,12 +22,12 @@ func TestShardsGetColumnsThatHaveBeenChecked(t *testing.T) {
 	}
 	block, _ := new(tuple.Transposer).Append(nil, rows)
 	route := func(tuples []byte) ([]byte, error) {
-		p := newPreparer(oneRoom{New: func() operation { return new(out) }}, topology.NewView(&catalog.State{Shards: 8, ClusterVersion: wire.LatestVersion}))
-		r, err := p.prepare(&wire.Request{Op: wire.OpOut, Tuples: tuples}, tuple.Placement{Space: 1, Shards: 8})
+		p := kernel.NewPreparer(gatewaytest.OneRoom{New: func() kernel.Operation { return new(out) }}, topology.NewView(&catalog.State{Shards: 8, ClusterVersion: wire.LatestVersion}))
+		r, err := p.Prepare(&wire.Request{Op: wire.OpOut, Tuples: tuples}, tuple.Placement{Space: 1, Shards: 8})
 		if err != nil {
 			return nil, err
 		}
-		return r.operation.(*out).parcels[0].Runs[0].Tuples, nil
+		return r.Operation().(*out).parcels[0].Runs[0].Tuples, nil
 	}
 	for _, sent := range [][]byte{rows, block} {
 		routed, err := route(sent)

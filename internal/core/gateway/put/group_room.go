@@ -1,4 +1,4 @@
-package gateway
+package put
 
 import (
 	"time"
@@ -15,7 +15,7 @@ import (
 const roomPatience = time.Second
 
 func (o *out) asksForRoom(shard uint32) bool {
-	return o.hasGroups() && (shard != o.home() || o.gateway.cluster.View().IsListed(o.Space, o.lone))
+	return o.hasGroups() && (shard != o.home() || o.Gateway.Cluster.View().IsListed(o.Space, o.lone))
 }
 
 // roomCheck is an attempt that waits for answers. It is emptied when it ends, so that its timer holds no tuples.
@@ -27,23 +27,23 @@ type roomCheck struct {
 }
 
 func (o *out) sendIfRoom(shard uint32, attempt *command.Out) {
-	g, others := o.gateway, attempt.Parcel.OtherHomes(shard)
+	g, others := o.Gateway, attempt.Parcel.OtherHomes(shard)
 	if len(others) == 0 {
 		o.sendAttempt(shard, attempt.Attempt, attempt, shard)
 		return
 	}
 	check := &roomCheck{out: o, shard: shard, attempt: attempt, awaited: len(others)}
 	if shard == o.home() {
-		g.after(roomPatience*g.cluster.View().TimeoutScale(), func() { check.end(check.attempt, check.shard) })
+		g.Later(roomPatience*g.Cluster.View().TimeoutScale(), func() { check.end(check.attempt, check.shard) })
 	}
 	for _, other := range others {
-		if shard != o.home() && (o.hasNoRoomFor(other) || g.links.IsStuck(other) && o.client.resends && !o.Cancel) {
-			o.standBy(other, &command.Standby{})
+		if shard != o.home() && (o.HasNoRoomFor(other) || g.Links.IsStuck(other) && o.Client.Resends() && !o.Cancel) {
+			o.StandBy(other, &command.Standby{})
 			return
 		}
 	}
 	for _, other := range others {
-		o.call(other, &command.CheckRoom{}, func(a *command.Answer) { check.hear(other, a) })
+		o.Call(other, &command.CheckRoom{}, func(a *command.Answer) { check.hear(other, a) })
 	}
 }
 
@@ -65,8 +65,8 @@ func (c *roomCheck) hear(other uint32, a *command.Answer) {
 func (c *roomCheck) end(sent command.Command, blamed uint32) {
 	ended := *c
 	*c = roomCheck{}
-	if o := ended.out; o != nil && !o.ended {
-		o.withdrawCalls()
+	if o := ended.out; o != nil && !o.Ended() {
+		o.WithdrawCalls()
 		o.sendAttempt(ended.shard, ended.attempt.Attempt, sent, blamed)
 	}
 }

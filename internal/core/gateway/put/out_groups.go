@@ -1,8 +1,9 @@
-package gateway
+package put
 
 import (
 	"slices"
 
+	"github.com/shardline/shardline/internal/core/gateway/routing"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -25,22 +26,22 @@ func (o *out) gatherGroups(shard uint32) error {
 
 // seedGroups runs on the loop, which alone can draw a seed. Each copy of the request gets other IDs, but only one copy runs.
 func (o *out) seedGroups() {
-	seed, runs := o.gateway.env.Random(), o.parcels[0].Runs
+	seed, runs := o.Gateway.Env.Random(), o.parcels[0].Runs
 	for i := range runs {
-		runs[i].FanIn.ID = groupID(seed, runs[i].FanIn.ID)
+		runs[i].FanIn.ID = routing.GroupID(seed, runs[i].FanIn.ID)
 	}
 	o.lacksGroupSeed = false
 }
 
 // standByForMembers reports whether the members of an out's groups would have to wait for their shards, and there is no room for that.
 func (o *out) standByForMembers(shard uint32, parcel *command.Parcel) bool {
-	g := o.gateway
-	if !g.stuckShareIsFull() || o.client.isOlderLibrary() {
+	g := o.Gateway
+	if !g.StuckShareIsFull() || o.Client.IsOlderLibrary() {
 		return false
 	}
-	stalled := slices.DeleteFunc(parcel.OtherHomes(shard), func(home uint32) bool { return !g.links.IsStalled(link.Stall{From: shard, To: home}) })
+	stalled := slices.DeleteFunc(parcel.OtherHomes(shard), func(home uint32) bool { return !g.Links.IsStalled(link.Stall{From: shard, To: home}) })
 	if len(stalled) > 0 {
-		o.standBy(shard, &command.Standby{Shards: stalled})
+		o.StandBy(shard, &command.Standby{Shards: stalled})
 	}
 	return len(stalled) > 0
 }

@@ -1,10 +1,11 @@
-package gateway
+package put
 
 import (
 	"bytes"
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -54,7 +55,7 @@ type stripeKey struct {
 
 // loneSignature returns that of all the out's tuples but its last jobs, or nil if they have several, or a key, or cannot be in a wide bag.
 // Every gateway judges that alike.
-func (o *out) loneSignature(p *preparer) (lone tuple.Signature) {
+func (o *out) loneSignature(p *kernel.Preparer) (lone tuple.Signature) {
 	if len(o.parcels) != 1 || o.Area != wire.Waiting {
 		return nil
 	}
@@ -74,7 +75,7 @@ func (o *out) loneSignature(p *preparer) (lone tuple.Signature) {
 			return nil
 		}
 	}
-	if lone == nil || o.placement.KeyField(fields) > 0 {
+	if lone == nil || o.Placement.KeyField(fields) > 0 {
 		return nil
 	}
 	return lone
@@ -104,7 +105,7 @@ func (o *out) entersAttempts() bool {
 
 // enterAfter asks for a name's next attempt on this shard. The last one is 0, or has missed.
 func (o *out) enterAfter(last, shard uint32) {
-	request := o.identity()
+	request := o.Identity()
 	request.Attempt = last
 	o.callHome(&command.Redirect{Request: request, Shard: shard})
 }
@@ -122,11 +123,11 @@ func (o *out) goOnAfterMiss(number uint32) {
 }
 
 func (o *out) attempt(number, shard uint32) {
-	if o.hasNoRoomFor(shard) {
-		o.standBy(shard, &command.Standby{})
+	if o.HasNoRoomFor(shard) {
+		o.StandBy(shard, &command.Standby{})
 		return
 	}
-	c := &command.Out{Request: o.identity(), Area: o.Area, Parcel: o.parcelFor(shard)}
+	c := &command.Out{Request: o.Identity(), Area: o.Area, Parcel: o.parcelFor(shard)}
 	if o.standByForMembers(shard, &c.Parcel) {
 		return
 	}
@@ -139,25 +140,25 @@ func (o *out) attempt(number, shard uint32) {
 
 // sendAttempt makes or closes an attempt. If that is turned away, the blamed shard is taken for full.
 func (o *out) sendAttempt(shard, number uint32, c command.Command, blamed uint32) {
-	o.callWrite(shard, c, func(a *command.Answer) {
+	o.CallWrite(shard, c, func(a *command.Answer) {
 		switch a.Outcome.Status {
 		case command.Done:
-			o.reply(&wire.Reply{Hint: o.hint()})
+			o.Reply(&wire.Reply{Hint: o.hint()})
 		case command.Undecided: // See answered.
-			o.start()
+			o.Start()
 		case command.Missed:
 			o.passOver(blamed)
 			o.goOnAfterMiss(number)
 		case command.Wide:
-			o.callHome(&command.Home{Request: o.namedIdentity()})
+			o.callHome(&command.Home{Request: o.NamedIdentity()})
 		default:
-			reply := o.replyFor(shard, &a.Outcome, &wire.Reply{})
+			reply := o.ReplyFor(shard, &a.Outcome, &wire.Reply{})
 			if reply.Code == string(errcode.DiskFull) {
 				o.passOver(blamed)
 				reply.Hint = o.hint()
 				reply.Elsewhere = !a.Outcome.IsForQuota && !o.parcels[0].HasLastJobOn(blamed) && o.mayFindRoom(reply.Hint)
 			}
-			o.reply(reply)
+			o.Reply(reply)
 		}
 	})
 }
@@ -166,7 +167,7 @@ func (o *out) stripe() *stripe { return o.room.stripes[stripeKey{o.Space, string
 
 // isFull reports whether an attempt on this shard would lack room. A group's home posts the members to that of their bag.
 func (o *out) isFull(shard uint32) bool {
-	s, now := o.stripe(), o.gateway.env.Now()
+	s, now := o.stripe(), o.Gateway.Env.Now()
 	return s != nil && (s.isFull(shard, now) || shard == o.home() && s.isFull(o.bagsHome(), now))
 }
 
@@ -181,20 +182,20 @@ func (o *out) mayFindRoom(hint *wire.Attempt) bool {
 
 func (o *out) passOver(shard uint32) {
 	if s := o.stripe(); s != nil {
-		s.refusedAt[shard] = o.gateway.env.Now()
+		s.refusedAt[shard] = o.Gateway.Env.Now()
 	}
 }
 
 // callHome enters or reads a name's attempt, and makes the one that is in force.
 func (o *out) callHome(c command.Command) {
-	o.call(o.home(), c, func(a *command.Answer) {
+	o.Call(o.home(), c, func(a *command.Answer) {
 		switch home := &a.Outcome; {
 		case home.Directed || home.Status == command.Done && home.Attempt == 0:
 			o.attempt(0, o.home())
 		case home.Status == command.Done:
 			o.attempt(home.Attempt, home.Shard)
 		default:
-			o.conclude(o.home(), home)
+			o.Conclude(o.home(), home)
 		}
 	})
 }
@@ -218,10 +219,10 @@ func (o *out) hint() *wire.Attempt {
 // While the home is full, a miss ends in a refusal, so full shards are left out too.
 func (o *out) nextShard() (shard uint32, isWide bool) {
 	g := o.room
-	if !g.cluster.View().IsListed(o.Space, o.lone) {
+	if !g.Cluster.View().IsListed(o.Space, o.lone) {
 		return o.home(), false
 	}
-	open := g.spans.OpenShards(o.Space, o.bagsHome(), o.lone)
+	open := g.Spans.OpenShards(o.Space, o.bagsHome(), o.lone)
 	if len(open) < 2 {
 		return o.home(), false
 	}
@@ -230,7 +231,7 @@ func (o *out) nextShard() (shard uint32, isWide bool) {
 		if g.stripes == nil || len(g.stripes) >= mostStripes {
 			g.stripes = map[stripeKey]*stripe{}
 		}
-		s = &stripe{shard: open[g.env.Random()%uint64(len(open))], refusedAt: map[uint32]time.Duration{}}
+		s = &stripe{shard: open[g.Env.Random()%uint64(len(open))], refusedAt: map[uint32]time.Duration{}}
 		g.stripes[stripeKey{o.Space, string(o.lone)}] = s
 	}
 	at, isOpen := slices.BinarySearch(open, s.shard)
@@ -239,7 +240,7 @@ func (o *out) nextShard() (shard uint32, isWide bool) {
 	}
 	isHomeFull := o.isFull(o.home())
 	for range open {
-		if s.shard = open[at%len(open)]; !g.links.IsStuck(s.shard) && (!isHomeFull || !o.isFull(s.shard)) {
+		if s.shard = open[at%len(open)]; !g.Links.IsStuck(s.shard) && (!isHomeFull || !o.isFull(s.shard)) {
 			break
 		}
 		at++

@@ -1,4 +1,4 @@
-package gateway
+package query
 
 import (
 	"slices"
@@ -18,8 +18,8 @@ var (
 	mergedPerTurn = threshold.Of(8192, 64)
 )
 
-// A large top asks as many shards at once as may answer with askedAtOnce tuples.
-const askedAtOnce = 1 << 18
+// A large top asks as many shards at once as may answer with AskedAtOnce tuples.
+const AskedAtOnce = 1 << 18
 
 // Each of many shards has only a small part of the answer. So a first pass asks each for a few times that part, and the next only for
 // values as good as the last place among those. That bound is only a guess, since tuples may have gone meanwhile. But if
@@ -35,7 +35,7 @@ const (
 const leastSampledShards, sampledParts = 16, 3
 
 func (o *top) startLarge() {
-	shards := o.shards.span.Len()
+	shards := o.shards.Span.Len()
 	if part := sampledParts*o.most()/shards + 1; shards >= leastSampledShards && o.most() >= shards {
 		o.pass = samplePass
 		o.askEachFor(part)
@@ -67,18 +67,18 @@ type topMerge struct {
 	batch []byte
 }
 
-// mergeTops goes on with the answers in the order in which they came.
-func (g *queryRoom) mergeTops() {
+// MergeTops goes on with the answers in the order in which they came.
+func (g *Room) MergeTops() {
 	for budget := mergedPerTurn; budget > 0 && len(g.topMerges) > 0; {
 		merge := &g.topMerges[0]
 		o := merge.top
-		if !o.ended {
+		if !o.Ended() {
 			if merge.batch = offerInOrder(o.offer, merge.batch, &budget); len(merge.batch) > 0 {
 				return
 			}
 		}
 		g.topMerges[0], g.topMerges = topMerge{}, g.topMerges[1:]
-		if !o.ended {
+		if !o.Ended() {
 			budget -= o.merged()
 		}
 	}

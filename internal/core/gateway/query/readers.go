@@ -1,26 +1,27 @@
-package gateway
+package query
 
 import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
 )
 
 // A leader cannot tell a scan that has paused from one whose program has ended, and a move waits only for the
 // first kind. So a gateway names the views of its connected clients until their pages have been served.
 
-// readersEvery is well under the time after which a leader takes a view for abandoned.
-const readersEvery = 500 * time.Millisecond
+// ReadersEvery is well under the time after which a leader takes a view for abandoned.
+const ReadersEvery = 500 * time.Millisecond
 
 // scanner is a client that scans one shard.
 type scanner struct {
-	client *Client
+	client *kernel.Client
 	shard  uint32
 }
 
 // noteView is called when a client is given a shard's cursor.
-func (g *queryRoom) noteView(s scanner, cursor []byte) {
+func (g *Room) noteView(s scanner, cursor []byte) {
 	at, _ := command.ReadCursor(cursor)
 	views := g.views[s]
 	place, isKnown := slices.BinarySearch(views, at.View)
@@ -32,13 +33,13 @@ func (g *queryRoom) noteView(s scanner, cursor []byte) {
 	}
 }
 
-func (g *queryRoom) reportViewsSoon(s scanner) {
-	g.after(readersEvery, func() {
-		if !s.client.isOpen() {
+func (g *Room) reportViewsSoon(s scanner) {
+	g.Later(ReadersEvery, func() {
+		if !s.client.IsOpen() {
 			delete(g.views, s)
 			return
 		}
-		g.call(s.shard, &command.Readers{Views: slices.Clone(g.views[s])}, func(a *command.Answer) {
+		g.Call(s.shard, &command.Readers{Views: slices.Clone(g.views[s])}, func(a *command.Answer) {
 			g.views[s] = slices.DeleteFunc(g.views[s], func(view uint64) bool {
 				_, hasEnded := slices.BinarySearch(a.Claims, view)
 				return hasEnded

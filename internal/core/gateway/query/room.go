@@ -1,24 +1,27 @@
-package gateway
+// Package query serves counts, scans and tops.
+package query
 
 import (
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// queryRoom has the counts, scans and tops of one gateway.
-type queryRoom struct {
-	*Gateway
+// Room has the counts, scans and tops of one gateway.
+type Room struct {
+	*kernel.Gateway
 	// topMerges are the answers to large tops that are yet to be merged.
 	topMerges []topMerge
 	// views are those of the scans that may have pages left, in order.
 	views map[scanner][]uint64
 }
 
-func newQueryRoom(g *Gateway) *queryRoom {
-	return &queryRoom{Gateway: g, views: map[scanner][]uint64{}}
+// New returns the room of one gateway.
+func New(g *kernel.Gateway) *Room {
+	return &Room{Gateway: g, views: map[scanner][]uint64{}}
 }
 
-// operationFor returns the operation of a count, a scan or a top.
-func (g *queryRoom) operationFor(op wire.Op) operation {
+// OperationFor returns the operation of a count, a scan or a top.
+func (g *Room) OperationFor(op wire.Op) kernel.Operation {
 	switch op {
 	case wire.OpCount:
 		return new(count)
@@ -29,5 +32,5 @@ func (g *queryRoom) operationFor(op wire.Op) operation {
 	}
 }
 
-// isMerging reports whether large tops have answers left to merge.
-func (g *queryRoom) isMerging() bool { return len(g.topMerges) > 0 }
+// IsMerging reports whether large tops have answers left to merge.
+func (g *Room) IsMerging() bool { return len(g.topMerges) > 0 }

@@ -1,9 +1,10 @@
-package gateway
+package query
 
 import (
 	"cmp"
 	"math"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -13,8 +14,8 @@ import (
 
 // top asks every candidate shard for its best matches, and keeps the best of those.
 type top struct {
-	readOnly
-	room  *queryRoom
+	kernel.ReadOnly
+	room  *Room
 	asked command.Top
 	// patterns has the request's own first, and bests has a place for each. The others differ from it in the fields of either.
 	patterns []*tuple.Pattern
@@ -26,40 +27,40 @@ type top struct {
 	bounded []*tuple.Best
 	// sorted is the size of its answer, once it has one.
 	sorted int
-	shards sweep
+	shards kernel.Sweep
 	pass   topPass
 }
 
-func (o *top) check(p *preparer) error {
-	switch fields := o.pattern.Fields; {
+func (o *top) Validate(p *kernel.Preparer) error {
+	switch fields := o.Parsed.Fields; {
 	case int(o.Field) >= len(fields):
 		return errcode.New(errcode.Invalid, "the pattern has no field %d; fields count from 0", o.Field)
 	case !fields[o.Field].Kind.IsNumber():
 		return errcode.New(errcode.Invalid, "field %d has the type %s, and only an int or a float can rank; fields count from 0", o.Field, fields[o.Field].Kind)
 	}
-	o.patterns = []*tuple.Pattern{o.pattern}
+	o.patterns = []*tuple.Pattern{o.Parsed}
 	return o.checkNumbers()
 }
 
 func (o *top) most() int { return int(cmp.Or(o.Max, 1)) }
 
-func (o *top) isLarge() bool { return o.most()*o.shards.span.Len() > largeTopTuples }
+func (o *top) isLarge() bool { return o.most()*o.shards.Span.Len() > largeTopTuples }
 
-func (o *top) start() {
-	o.asked = command.Top{Query: o.query(), Field: o.Field, Max: cmp.Or(o.Max, 1), Lowest: o.Lowest}
-	o.shards.span, o.bests = o.spanOfAll(), o.newBests()
+func (o *top) Start() {
+	o.asked = command.Top{Query: o.Query(), Field: o.Field, Max: cmp.Or(o.Max, 1), Lowest: o.Lowest}
+	o.shards.Span, o.bests = o.spanOfAll(), o.newBests()
 	if o.isLarge() {
-		o.inTurn(largeTop, o.startLarge)
+		o.InTurn(kernel.LargeTop, o.startLarge)
 	} else {
-		o.inTurn(search, o.askShards)
+		o.InTurn(kernel.Search, o.askShards)
 	}
 }
 
 func (o *top) spanOfAll() span.Span {
 	if o.cover == nil {
-		return o.knownSpan()
+		return o.KnownSpan()
 	}
-	return o.gateway.spans.Current(spanIn(o.Area, o.span.Covering(o.cover)))
+	return o.Gateway.Spans.Current(kernel.SpanIn(o.Area, o.Span.Covering(o.cover)))
 }
 
 func (o *top) newBests() (bests []*tuple.Best) {
@@ -73,8 +74,8 @@ func (o *top) askShards() { o.askEachFor(o.most()) }
 
 func (o *top) askEachFor(most int) {
 	ask := func(shard uint32) { o.ask(shard, most) }
-	o.shards = sweep{request: &o.Request, span: o.spanOfAll(), atOnce: max(askedAtOnce/most, 1), ask: ask, done: o.endPass}
-	o.shards.start()
+	o.shards = kernel.Sweep{Request: &o.Request, Span: o.spanOfAll(), AtOnce: max(AskedAtOnce/most, 1), Ask: ask, Done: o.endPass}
+	o.shards.Start()
 }
 
 // narrowed asks only for the values that can still win.
@@ -92,13 +93,13 @@ func (o *top) narrowed(most int) command.Command {
 }
 
 func (o *top) ask(shard uint32, most int) {
-	o.call(shard, o.narrowed(most), func(a *command.Answer) {
+	o.Call(shard, o.narrowed(most), func(a *command.Answer) {
 		if a.Outcome.Status != command.Done && a.Outcome.Count == 0 {
-			o.conclude(0, &a.Outcome)
+			o.Conclude(0, &a.Outcome)
 			return
 		}
-		switch o.shards.hear(shard, a); {
-		case o.shards.isSingle() && o.pass == wholePass:
+		switch o.shards.Hear(shard, a); {
+		case o.shards.IsSingle() && o.pass == wholePass:
 			o.send(&a.Outcome)
 		case o.isLarge():
 			o.room.topMerges = append(o.room.topMerges, topMerge{o, a.Outcome.Tuples})
@@ -111,7 +112,7 @@ func (o *top) ask(shard uint32, most int) {
 
 // merged follows the last offer of one shard's answer. It returns how many tuples it has had to sort.
 func (o *top) merged() (sorted int) {
-	o.shards.advance()
+	o.shards.Advance()
 	return o.sorted
 }
 
@@ -122,7 +123,7 @@ func (o *top) sendBest() {
 }
 
 func (o *top) send(outcome *command.Outcome) {
-	reply := o.replyFor(0, outcome, &wire.Reply{})
+	reply := o.ReplyFor(0, outcome, &wire.Reply{})
 	reply.JoinsNumbers = o.cover != nil
-	o.reply(reply)
+	o.Reply(reply)
 }

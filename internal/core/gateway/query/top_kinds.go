@@ -1,4 +1,4 @@
-package gateway
+package query
 
 import (
 	"math/bits"
@@ -14,7 +14,7 @@ import (
 
 // checkNumbers gives the top a pattern for each mix, and the one that covers them, if it can join them.
 func (o *top) checkNumbers() (err error) {
-	own := o.pattern.Fields
+	own := o.Parsed.Fields
 	if o.Numbers>>len(own) != 0 || bits.OnesCount64(o.Numbers) > wire.MostNumbers {
 		return errcode.New(errcode.Invalid, "numbers must name at most %d fields of the pattern", wire.MostNumbers)
 	}
@@ -40,7 +40,7 @@ func (o *top) checkNumbers() (err error) {
 		}
 		cover[i] = tuple.Field{Kind: tuple.Any, Wild: true}
 	}
-	if len(either) == 0 || o.placement.SplitsNumbers || len(mixes)*len(o.Pattern) > limits.BatchBytes {
+	if len(either) == 0 || o.Placement.SplitsNumbers || len(mixes)*len(o.Pattern) > limits.BatchBytes {
 		return nil
 	}
 	for _, mix := range mixes[1:] {
@@ -59,7 +59,7 @@ func (o *top) checkNumbers() (err error) {
 func (o *top) offer(t []byte) bool {
 	index := 0
 	for bit, field := range o.either {
-		if tuple.FieldAt(t, field).Kind != o.pattern.Fields[field].Kind {
+		if tuple.FieldAt(t, field).Kind != o.Parsed.Fields[field].Kind {
 			index |= 1 << bit
 		}
 	}

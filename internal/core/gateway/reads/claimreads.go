@@ -1,8 +1,9 @@
-package gateway
+package reads
 
 import (
 	"math"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -14,13 +15,13 @@ import (
 // request's own effects are stored. Nothing that happens here can fail the request: a read that is
 // slow, refused, open, wide or too large is left to the client.
 type claimReads struct {
-	Request
-	room   *reads
+	kernel.Request
+	room   *Room
 	answer wire.Reply
 	// waitedMillis is the answer's WaitedMillis.
 	waitedMillis uint32
 	// notice is nil unless the reads may take effect before they start.
-	notice *commitNotice
+	notice *Notice
 	// values has one item for each claim and template, and pending counts the reads among them that have not ended.
 	values  []claimRead
 	pending int
@@ -28,12 +29,12 @@ type claimReads struct {
 	lone [1]claimRead
 }
 
-// detachedTimeout bounds the reads of claims that are not held, since their leases are running.
-const detachedTimeout = limits.MinLease / 10
+// DetachedTimeout bounds the reads of claims that are not held, since their leases are running.
+const DetachedTimeout = limits.MinLease / 10
 
 // claimRead is a read, unless it has no lookup. Then it is the same as an earlier one, or is not made.
 type claimRead struct {
-	read
+	Read
 	isRepeat bool
 	earlier  int
 }
@@ -44,25 +45,25 @@ type readPlace struct {
 	index int
 }
 
-// readFor returns the request that makes the reads of claimed jobs, and then sends the reply.
-func (rs *reads) readFor(claimed *Request) (*Request, *wire.Reply) {
+// ReadFor returns the request that makes the reads of claimed jobs, and then sends the reply.
+func (rs *Room) ReadFor(claimed *kernel.Request) (*kernel.Request, *wire.Reply) {
 	return rs.newClaimReads(claimed, nil)
 }
 
-func (rs *reads) newClaimReads(claimed *Request, notice *commitNotice) (*Request, *wire.Reply) {
+func (rs *Room) newClaimReads(claimed *kernel.Request, notice *Notice) (*kernel.Request, *wire.Reply) {
 	o := rs.spare
 	if o == nil {
 		o = new(claimReads)
 	}
 	rs.spare, o.room, o.notice = nil, rs, notice
-	o.placement = claimed.placement
-	if waited := claimed.gateway.env.Now() - claimed.began - noticeLife; waited > 0 {
+	o.Placement = claimed.Placement
+	if waited := claimed.Gateway.Env.Now() - claimed.Began() - NoticeLife; waited > 0 {
 		o.waitedMillis = uint32(min(waited.Milliseconds(), math.MaxUint32))
 	}
-	return bind(o, claimed.Request), &o.answer
+	return kernel.Bind(o, claimed.Request), &o.answer
 }
 
-func (o *claimReads) start() {
+func (o *claimReads) Start() {
 	rs := o.room
 	o.values = o.lone[:]
 	if count := len(o.answer.Claims) * len(o.Reads); count > 1 {
@@ -75,7 +76,7 @@ func (o *claimReads) start() {
 			if filled <= limits.BatchBytes {
 				rs.pattern = wire.FillTemplate(rs.pattern[:0], template, jobs)
 				filled += len(rs.pattern)
-				o.startRead(next, rs.lookups.find(command.Query{Space: o.Space, Pattern: rs.pattern}, &o.placement))
+				o.startRead(next, rs.lookups.find(command.Query{Space: o.Space, Pattern: rs.pattern}, &o.Placement))
 			}
 			next++
 		}
@@ -83,8 +84,8 @@ func (o *claimReads) start() {
 	if o.pending == 0 {
 		o.sendReply()
 		*o, rs.spare = claimReads{}, o
-	} else if o.lease().Detached {
-		o.after(detachedTimeout, o.sendReply)
+	} else if o.LeaseTerms().Detached {
+		o.Later(DetachedTimeout, o.sendReply)
 	}
 }
 
@@ -98,32 +99,32 @@ func (o *claimReads) startRead(index int, l *lookup) {
 		return
 	}
 	l.firstUse = readPlace{rs.replies, index}
-	value.read = read{reader: o, lookup: l, optional: true, takesDigest: o.Digests}
-	if ended := rs.startSince(o.notice.earliestTurn(l.shard, rs.turn), &value.read); !ended {
+	value.Read = Read{reader: o, lookup: l, optional: true, takesDigest: o.Digests}
+	if ended := rs.startSince(o.notice.earliestTurn(l.shard, rs.turn), &value.Read); !ended {
 		o.pending++
 	}
 }
 
-func (o *claimReads) heard(*read) {
+func (o *claimReads) Heard(*Read) {
 	o.pending--
 	if o.pending == 0 {
 		o.sendReply()
 	}
 }
 
-// cancel gives the client its claims at once.
-func (o *claimReads) cancel() { o.sendReply() }
+// OnCancel gives the client its claims at once.
+func (o *claimReads) OnCancel() { o.sendReply() }
 
-func (o *claimReads) leave() {
+func (o *claimReads) Leave() {
 	for i := range o.values {
-		o.values[i].leave()
+		o.values[i].Leave()
 	}
 }
 
 func (o *claimReads) sendReply() {
 	room, size := limits.ReadBytes+limits.ClaimReadBytes*len(o.answer.Claims), 0
 	for i := range o.values {
-		size += len(o.values[i].match()) + 3
+		size += len(o.values[i].Match()) + 3
 	}
 	encoded := make([]byte, 0, min(size, room))
 	for i := range o.values {
@@ -134,15 +135,15 @@ func (o *claimReads) sendReply() {
 			encoded = wire.AppendNotRead(encoded)
 		case o.Digests && value.outcome.goesAsDigest():
 			encoded = wire.AppendDigest(encoded, value.outcome.digest())
-		case len(value.match()) > room:
+		case len(value.Match()) > room:
 			encoded = wire.AppendNotRead(encoded)
 		case value.outcome.Status == command.None:
 			encoded = wire.AppendNoMatch(encoded)
 		default:
-			encoded, room = append(encoded, value.match()...), room-len(value.match())
+			encoded, room = append(encoded, value.Match()...), room-len(value.Match())
 		}
 	}
 	o.answer.Reads, o.answer.WaitedMillis = encoded, o.waitedMillis
-	o.notify(&o.answer)
-	o.end()
+	o.Notify(&o.answer)
+	o.End()
 }

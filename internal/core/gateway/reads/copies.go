@@ -1,20 +1,22 @@
-package gateway
+package reads
 
 import (
 	"bytes"
 	"encoding/binary"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/memory"
+	"github.com/shardline/shardline/internal/core/gateway/routing"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// steadyAfter is how long a bag must have kept its version before its copies are tried. A copy
+// SteadyAfter is how long a bag must have kept its version before its copies are tried. A copy
 // that turns out to be stale costs its read a second round trip. That is seldom enough, too, if the
 // version before has lasted half as long. Otherwise each lone change would have every read fetched for a while.
-var steadyAfter = threshold.Of(100*time.Millisecond, 0)
+var SteadyAfter = threshold.Of(100*time.Millisecond, 0)
 
 // lookup is a directed pattern that has been read lately, and what is known of its oldest match.
 type lookup struct {
@@ -37,7 +39,7 @@ type matchCopy struct {
 	outcome readOutcome
 }
 
-func (l *lookup) hasLikelyCopyFor(r *read) bool {
+func (l *lookup) hasLikelyCopyFor(r *Read) bool {
 	switch {
 	case l.copy == nil || l.copy.version != l.bag.version:
 		return false
@@ -67,9 +69,9 @@ type bag struct {
 
 func (b *bag) hear(version command.BagVersion, now time.Duration) {
 	if version != b.version {
-		b.version, b.since, b.isSteady = version, now, b.until-b.since >= steadyAfter/2
+		b.version, b.since, b.isSteady = version, now, b.until-b.since >= SteadyAfter/2
 	}
-	b.until, b.isSteady = now, b.isSteady || now-b.since >= steadyAfter
+	b.until, b.isSteady = now, b.isSteady || now-b.since >= SteadyAfter
 }
 
 // lookups is the table of a gateway's lookups. It is emptied when it is full. The reads that are
@@ -92,7 +94,7 @@ type bagKey struct {
 func newLookups(maxBytes int) lookups {
 	return lookups{
 		byQuery: map[string]*lookup{}, bags: map[bagKey]*bag{}, checkers: map[bagKey]*checker{},
-		maxBytes: threshold.Of(maxBytes, 64*entryBytes),
+		maxBytes: threshold.Of(maxBytes, 64*memory.EntryBytes),
 	}
 }
 
@@ -110,14 +112,14 @@ func (ls *lookups) find(q command.Query, placement *tuple.Placement) *lookup {
 		return known
 	}
 	pattern, text := bytes.Clone(q.Pattern), string(key)
-	to, err := newRoute(pattern, placement)
-	if err != nil || !to.span.IsDirected() {
+	to, err := routing.NewRoute(pattern, placement)
+	if err != nil || !to.Span.IsDirected() {
 		return nil
 	}
-	ls.charge(entryBytes + 2*len(pattern))
-	l := &lookup{query: command.Query{Space: q.Space, Area: q.Area, Pattern: pattern}, shard: to.span.Home()}
-	if q.Area == wire.Waiting && to.signature != nil && len(pattern) <= keptPatternBytes {
-		l.bag = ls.bagOf(q.Space, l.shard, to.signature)
+	ls.charge(memory.EntryBytes + 2*len(pattern))
+	l := &lookup{query: command.Query{Space: q.Space, Area: q.Area, Pattern: pattern}, shard: to.Span.Home()}
+	if q.Area == wire.Waiting && to.Signature != nil && len(pattern) <= routing.KeptPatternBytes {
+		l.bag = ls.bagOf(q.Space, l.shard, to.Signature)
 	}
 	ls.byQuery[text] = l
 	return l
@@ -128,7 +130,7 @@ func (ls *lookups) bagOf(space uint64, shard uint32, signature tuple.Signature) 
 	if known := ls.bags[key]; known != nil {
 		return known
 	}
-	ls.charge(entryBytes + 2*len(signature))
+	ls.charge(memory.EntryBytes + 2*len(signature))
 	if ls.checkers[shardKey] == nil {
 		ls.checkers[shardKey] = &checker{space: space, shard: shard}
 	}
@@ -149,7 +151,7 @@ func (ls *lookups) keepCopy(l *lookup, version command.BagVersion, outcome *read
 	case !l.bag.isSteady || len(outcome.Tuples) > ls.maxBytes/8:
 		return
 	}
-	ls.charge(entryBytes + len(kept.Tuples))
+	ls.charge(memory.EntryBytes + len(kept.Tuples))
 	kept.Tuples = bytes.Clone(kept.Tuples) // they lie in a whole batch of answers
 	l.copy = &matchCopy{version, kept}
 }

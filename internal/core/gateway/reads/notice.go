@@ -1,9 +1,10 @@
-package gateway
+package reads
 
 import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -16,12 +17,12 @@ import (
 // A command without such effects has its notice when it is proposed (leader/notices.go), so the check runs
 // beside the commit. That notice does not cover the command's own shard, which it has yet to change.
 
-// noticeLife bounds how much older than its reply a read can be, if the effects are slow to arrive.
-const noticeLife = 100 * time.Millisecond
+// NoticeLife bounds how much older than its reply a read can be, if the effects are slow to arrive.
+const NoticeLife = 100 * time.Millisecond
 
-// commitNotice is when a gateway heard that a Settle's claims had taken effect.
-type commitNotice struct {
-	room    *reads
+// Notice is when a gateway heard that a Settle's claims had taken effect.
+type Notice struct {
+	room    *Room
 	turn    uint64
 	heardAt time.Duration
 	// shard is the Settle's, and messages are the effects that had yet to arrive elsewhere.
@@ -29,39 +30,39 @@ type commitNotice struct {
 	messages []command.Message
 }
 
-// noticeFor returns the notice that a shard may send of a Settle with these messages.
-func (rs *reads) noticeFor(shard uint32, messages []command.Message) commitNotice {
-	return commitNotice{room: rs, shard: shard, messages: messages}
+// NoticeFor returns the notice that a shard may send of a Settle with these messages.
+func (rs *Room) NoticeFor(shard uint32, messages []command.Message) Notice {
+	return Notice{room: rs, shard: shard, messages: messages}
 }
 
-// readerAfter returns what makes the reads of the jobs in the Settle's answer. It uses the notice only if that is recent.
-func (n *commitNotice) readerAfter(a *command.Answer) claimReader {
-	if !a.Noticed || n.room.gateway.env.Now()-n.heardAt > noticeLife {
+// ReaderAfter returns what makes the reads of the jobs in the Settle's answer. It uses the notice only if that is recent.
+func (n *Notice) ReaderAfter(a *command.Answer) kernel.ClaimReader {
+	if !a.Noticed || n.room.gateway.Env.Now()-n.heardAt > NoticeLife {
 		return n.room
 	}
 	return n
 }
 
-// readFor is that of the room, for reads that may have taken effect since the notice.
-func (n *commitNotice) readFor(claimed *Request) (*Request, *wire.Reply) {
+// ReadFor is that of the room, for reads that may have taken effect since the notice.
+func (n *Notice) ReadFor(claimed *kernel.Request) (*kernel.Request, *wire.Reply) {
 	return n.room.newClaimReads(claimed, n)
 }
 
-// hear takes the notice of a command for r, whose templates are likely to be those of its other requests too.
-func (n *commitNotice) hear(r *Request) {
+// Hear takes the notice of a command for r, whose templates are likely to be those of its other requests too.
+func (n *Notice) Hear(r *kernel.Request) {
 	rs := n.room
-	n.turn, n.heardAt = rs.turn, r.gateway.env.Now()
+	n.turn, n.heardAt = rs.turn, r.Gateway.Env.Now()
 	for _, template := range r.Reads {
 		// With the claim's pattern for the job, a template covers all that it can be filled in to.
 		rs.pattern = wire.FillTemplate(rs.pattern[:0], template, r.Pattern)
-		if l := rs.lookups.find(command.Query{Space: r.Space, Pattern: rs.pattern}, &r.placement); l != nil && l.bag != nil {
+		if l := rs.lookups.find(command.Query{Space: r.Space, Pattern: rs.pattern}, &r.Placement); l != nil && l.bag != nil {
 			rs.checkSoon(l.bag)
 		}
 	}
 }
 
 // earliestTurn returns the turn after which a claim's read on a shard may take effect. n may be nil.
-func (n *commitNotice) earliestTurn(shard uint32, current uint64) uint64 {
+func (n *Notice) earliestTurn(shard uint32, current uint64) uint64 {
 	if n == nil || !n.covers(shard) {
 		return current
 	}
@@ -69,7 +70,7 @@ func (n *commitNotice) earliestTurn(shard uint32, current uint64) uint64 {
 }
 
 // covers reports whether the Settle had done all that it does on a shard by the time of the notice.
-func (n *commitNotice) covers(shard uint32) bool {
+func (n *Notice) covers(shard uint32) bool {
 	if len(n.messages) == 0 {
 		return shard != n.shard
 	}

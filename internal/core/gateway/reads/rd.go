@@ -1,11 +1,13 @@
-package gateway
+package reads
 
 import (
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
+	"github.com/shardline/shardline/internal/core/gateway/probes"
 	"github.com/shardline/shardline/internal/core/shard/command"
 )
 
-// operationFor returns the operation of an rd or rdp.
-func (rs *reads) operationFor(isDirected bool) operation {
+// OperationFor returns the operation of an rd or rdp.
+func (rs *Room) OperationFor(isDirected bool) kernel.Operation {
 	if isDirected {
 		return &directedRead{room: rs}
 	}
@@ -14,53 +16,55 @@ func (rs *reads) operationFor(isDirected bool) operation {
 
 // directedRead is an rd or rdp on one shard.
 type directedRead struct {
-	readOnly
-	room *reads
-	read read
+	kernel.ReadOnly
+	room *Room
+	read Read
 }
 
-func (o *directedRead) start() {
-	if o.isWide() || o.passesOverPaused() {
-		o.runAs(&openRead{room: o.room})
+func (o *directedRead) Start() {
+	if o.IsWide() || o.PassesOverPaused() {
+		o.RunAs(&openRead{room: o.room})
 		return
 	}
-	o.read = read{reader: o, lookup: o.room.lookups.find(o.query(), &o.placement), blocks: !o.probes(), takesDigest: o.Digests}
+	o.read = Read{reader: o, lookup: o.room.lookups.find(o.Query(), &o.Placement), blocks: !o.IsProbe(), takesDigest: o.Digests}
 	o.room.start(&o.read)
 }
 
-func (o *directedRead) heard(r *read) {
+func (o *directedRead) Heard(r *Read) {
 	if r.outcome.Status == command.Wide {
-		o.runAs(&openRead{room: o.room})
+		o.RunAs(&openRead{room: o.room})
 	} else {
-		o.concludeRead(r.outcome)
+		concludeRead(&o.Request, r.outcome)
 	}
 }
 
-func (o *directedRead) leave() { o.read.leave() }
+func (o *directedRead) Leave() { o.read.Leave() }
 
-func (o *directedRead) needs(shards func(uint32) bool) bool { return shards(o.span.Home()) }
+func (o *directedRead) Needs(shards func(uint32) bool) bool { return shards(o.Span.Home()) }
 
 // openRead is an rd or rdp whose match may be on several shards.
 type openRead struct {
-	readOnly
-	room *reads
-	seat probeSeat
+	kernel.ReadOnly
+	room *Room
+	seat probes.Seat
 }
 
-func (o *openRead) start() {
-	mode := probeUntilMatch
-	if o.probes() {
-		mode = probeOnce
+var _ kernel.OpenRequest = (*openRead)(nil)
+
+func (o *openRead) Start() {
+	mode := probes.UntilMatch
+	if o.IsProbe() {
+		mode = probes.Once
 	}
-	scope := scopeOf(&o.Request)
-	if o.passesOverPaused() {
-		scope.passOverPaused()
+	scope := probes.ScopeOf(&o.Request)
+	if o.PassesOverPaused() {
+		scope.PassOverPaused()
 	}
-	o.room.prober.probeFor(&o.seat, scope, mode, func(outcome *command.Outcome) { o.concludeRead(&readOutcome{Outcome: *outcome}) })
+	o.room.prober.Join(&o.seat, scope, mode, func(outcome *command.Outcome) { concludeRead(&o.Request, &readOutcome{Outcome: *outcome}) })
 }
 
-func (o *openRead) leave() { o.seat.leave() }
+func (o *openRead) Leave() { o.seat.Leave() }
 
-func (o *openRead) needs(shards func(uint32) bool) bool { return o.seat.needs(shards) }
+func (o *openRead) Needs(shards func(uint32) bool) bool { return o.seat.Needs(shards) }
 
-func (*openRead) isOpenRequest() {}
+func (*openRead) IsOpenRequest() {}

@@ -1,9 +1,12 @@
-package gateway
+// Package reads serves rd and rdp, and the reads that come with a claim or a finish. It keeps copies of matches that seldom change.
+package reads
 
 import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
+	"github.com/shardline/shardline/internal/core/gateway/probes"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/threshold"
@@ -19,22 +22,23 @@ import (
 // A version never repeats, so if a bag still has the one that a copy was fetched at, the copy is what
 // a fetch would have returned. Otherwise the read goes on to a fetch. models/copies.pml checks this.
 
-// An optional read waits for a call for readTimeout. It must outlast a busy cluster's reads, since whatever is done in their
+// An optional read waits for a call for ReadTimeout. It must outlast a busy cluster's reads, since whatever is done in their
 // place would only make them slower. So it waits slowChecks times as long as version checks have lately taken, up to busyReadTimeout.
-const readTimeout, busyReadTimeout, slowChecks = 400 * time.Millisecond, 4 * time.Second, 4
+const ReadTimeout, busyReadTimeout, slowChecks = 400 * time.Millisecond, 4 * time.Second, 4
 
 var (
 	// checksInFlight, for each shard, makes version checks serve more reads as the load grows. On a long
-	// round trip, reads would wait for a good part of it. So up to spacedChecks go if they are checkGap apart.
-	checksInFlight, spacedChecks = threshold.Of(2, 1), threshold.Of(12, 2)
+	// round trip, reads would wait for a good part of it. So up to SpacedChecks go if they are CheckGap apart.
+	checksInFlight, SpacedChecks = threshold.Of(2, 1), threshold.Of(12, 2)
 	// bagsPerCheck keeps a version check small.
 	bagsPerCheck = threshold.Of(256, 2)
 )
 
-const checkGap = 300 * time.Microsecond
+// CheckGap is the spacing from which more version checks may be in flight.
+const CheckGap = 300 * time.Microsecond
 
-// read is one wish for the oldest match of a directed pattern. Its reader sets the first five fields.
-type read struct {
+// Read is one request for the oldest match of a directed pattern. Its first five fields are set before it starts.
+type Read struct {
 	reader reader
 	lookup *lookup
 	// blocks makes the read wait for a match, and optional gives it up if it is slow.
@@ -51,19 +55,19 @@ type read struct {
 
 // reader is told once that its read has ended, unless it has left, and never before reads.start returns.
 type reader interface {
-	heard(*read)
-	origin() link.Origin
+	Heard(*Read)
+	Origin() link.Origin
 }
 
-// match is the tuple that was read, or nil.
-func (r *read) match() []byte {
+// Match is the tuple that was read, or nil.
+func (r *Read) Match() []byte {
 	if r.outcome == nil {
 		return nil
 	}
 	return r.outcome.Tuples
 }
 
-func (r *read) leave() {
+func (r *Read) Leave() {
 	c := r.call
 	if c == nil {
 		return
@@ -76,10 +80,10 @@ func (r *read) leave() {
 	}
 }
 
-func (r *read) end(outcome *readOutcome) {
-	r.leave()
+func (r *Read) end(outcome *readOutcome) {
+	r.Leave()
 	r.outcome = outcome
-	r.reader.heard(r)
+	r.reader.Heard(r)
 }
 
 // sharedCall is a call that reads may join until it is sent. It is withdrawn when all have left.
@@ -87,13 +91,13 @@ type sharedCall struct {
 	links *link.Links
 	sent  *link.Call
 	// members that have left have another call, or none.
-	members []*read
+	members []*Read
 	waiting int
 	// deadline is that of its optional reads, or 0 if it has had none.
 	deadline time.Duration
 }
 
-func (c *sharedCall) each(visit func(*read)) {
+func (c *sharedCall) each(visit func(*Read)) {
 	for _, r := range c.members {
 		if r.call == c {
 			visit(r)
@@ -131,10 +135,10 @@ type checker struct {
 	sentAt   time.Duration
 }
 
-// reads is the directed reads of a gateway.
-type reads struct {
-	gateway *Gateway
-	prober  *prober
+// Room is the directed reads of a gateway.
+type Room struct {
+	gateway *kernel.Gateway
+	prober  *probes.Room
 	lookups lookups
 	// turn counts the gateway's turns.
 	turn uint64
@@ -152,23 +156,23 @@ type reads struct {
 	spare   *claimReads
 }
 
-// newReads returns those of a gateway. Copies of tuples may use a sixty-fourth of its memory.
-func newReads(g *Gateway, prober *prober) *reads {
-	return &reads{gateway: g, prober: prober, lookups: newLookups(g.memory / 64)}
+// New returns those of a gateway. Copies of tuples may use a sixty-fourth of its memory.
+func New(g *kernel.Gateway, prober *probes.Room) *Room {
+	return &Room{gateway: g, prober: prober, lookups: newLookups(g.Memory / 64)}
 }
 
-// startOptional starts a read of a directed pattern that is given up if it is slow, unless r has been started before.
-func (rs *reads) startOptional(r *read, reader reader, q command.Query, placement *tuple.Placement) {
+// StartOptional starts a read of a directed pattern that is given up if it is slow, unless r has been started before.
+func (rs *Room) StartOptional(r *Read, reader reader, q command.Query, placement *tuple.Placement) {
 	if r.lookup == nil {
-		*r = read{reader: reader, lookup: rs.lookups.find(q, placement), optional: true}
+		*r = Read{reader: reader, lookup: rs.lookups.find(q, placement), optional: true}
 		rs.start(r)
 	}
 }
 
 // Bytes is the memory of the lookups and their copies.
-func (rs *reads) Bytes() int { return rs.lookups.bytes }
+func (rs *Room) Bytes() int { return rs.lookups.bytes }
 
-func (rs *reads) start(r *read) {
+func (rs *Room) start(r *Read) {
 	l := r.lookup
 	if l.hasLikelyCopyFor(r) && (!r.blocks || l.copy.outcome.Status == command.Done) && l.bag.checker.hasRoomFor(l.bag) {
 		r.copy = l.copy
@@ -180,7 +184,7 @@ func (rs *reads) start(r *read) {
 
 // startSince is start for a read that may take effect at any time after the end of an earlier turn. If a check that was
 // sent since then has confirmed its copy, it sets the outcome and reports true, and the reader is not told.
-func (rs *reads) startSince(turn uint64, r *read) (ended bool) {
+func (rs *Room) startSince(turn uint64, r *Read) (ended bool) {
 	l := r.lookup
 	switch {
 	case !l.hasLikelyCopyFor(r):
@@ -198,36 +202,36 @@ func (rs *reads) startSince(turn uint64, r *read) (ended bool) {
 }
 
 // checkSoon has a bag's version checked, for reads that are yet to start.
-func (rs *reads) checkSoon(b *bag) {
+func (rs *Room) checkSoon(b *bag) {
 	if b.isSteady && b.listedIn == nil && b.checker.hasRoomFor(b) {
-		rs.join(rs.checkFor(b), &read{reader: nobody{}, optional: true})
+		rs.join(rs.checkFor(b), &Read{reader: nobody{}, optional: true})
 	}
 }
 
 // nobody reads only to keep a version check from being withdrawn. Its read has no lookup.
 type nobody struct{}
 
-func (nobody) heard(*read) {}
+func (nobody) Heard(*Read) {}
 
-func (nobody) origin() link.Origin { return link.Origin{} }
+func (nobody) Origin() link.Origin { return link.Origin{} }
 
-func (rs *reads) join(c *sharedCall, r *read) {
+func (rs *Room) join(c *sharedCall, r *Read) {
 	r.call, c.members, c.waiting = c, append(c.members, r), c.waiting+1
 	if r.optional && c.deadline == 0 {
-		c.deadline, rs.timed = rs.gateway.env.Now()+min(max(slowChecks*rs.slowestCheck, readTimeout), busyReadTimeout), append(rs.timed, c)
+		c.deadline, rs.timed = rs.gateway.Env.Now()+min(max(slowChecks*rs.slowestCheck, ReadTimeout), busyReadTimeout), append(rs.timed, c)
 	}
 }
 
 // fetch has a read join this turn's fetch of its pattern. Only a probe's answer can be copied, so
 // a blocking read probes first if its pattern had a match last time.
-func (rs *reads) fetch(r *read) {
+func (rs *Room) fetch(r *Read) {
 	l, ifNone := r.lookup, command.Probe
 	if r.blocks && (!l.matched || l.bag == nil) {
 		ifNone = command.Wait
 	}
 	f := l.unsent[ifNone]
 	if f == nil {
-		f = &fetch{sharedCall: sharedCall{links: rs.gateway.links}, lookup: l, origin: r.reader.origin()}
+		f = &fetch{sharedCall: sharedCall{links: rs.gateway.Links}, lookup: l, origin: r.reader.Origin()}
 		f.command = command.Read{Query: l.query, IfNone: ifNone, WantVersion: ifNone == command.Probe && l.bag != nil}
 		l.unsent[ifNone], rs.fetches = f, append(rs.fetches, f)
 	}
@@ -235,16 +239,16 @@ func (rs *reads) fetch(r *read) {
 	rs.join(&f.sharedCall, r)
 }
 
-func (rs *reads) fetched(f *fetch, a *command.Answer) {
+func (rs *Room) fetched(f *fetch, a *command.Answer) {
 	outcome := &readOutcome{Outcome: a.Outcome}
 	f.lookup.matched = outcome.Status == command.Done
 	if len(a.Versions) == 1 && (outcome.Status == command.Done || outcome.Status == command.None) {
-		f.lookup.bag.hear(a.Versions[0], rs.gateway.env.Now())
+		f.lookup.bag.hear(a.Versions[0], rs.gateway.Env.Now())
 		rs.lookups.keepCopy(f.lookup, a.Versions[0], outcome, f.needsTuple)
 	}
-	f.each(func(r *read) {
+	f.each(func(r *Read) {
 		if r.blocks && outcome.Status == command.None {
-			r.leave()
+			r.Leave()
 			rs.fetch(r)
 		} else {
 			r.end(outcome)
@@ -257,10 +261,10 @@ func (c *checker) hasRoomFor(b *bag) bool {
 }
 
 // checkFor returns the next version check of a bag's shard, which then covers that bag.
-func (rs *reads) checkFor(b *bag) *sharedCall {
+func (rs *Room) checkFor(b *bag) *sharedCall {
 	c := b.checker
 	if c.next == nil {
-		c.next, rs.checkers = &versionCheck{sharedCall: sharedCall{links: rs.gateway.links}}, append(rs.checkers, c)
+		c.next, rs.checkers = &versionCheck{sharedCall: sharedCall{links: rs.gateway.Links}}, append(rs.checkers, c)
 	}
 	if b.listedIn != c.next {
 		b.listedIn, c.next.bags = c.next, append(c.next.bags, b)
@@ -269,11 +273,11 @@ func (rs *reads) checkFor(b *bag) *sharedCall {
 }
 
 // sendCheck sends the next version check, unless too many are in flight.
-func (rs *reads) sendCheck(c *checker) {
+func (rs *Room) sendCheck(c *checker) {
 	c.inFlight = slices.DeleteFunc(c.inFlight, func(call *link.Call) bool { return !call.Waiting() })
-	check, now, most := c.next, rs.gateway.env.Now(), checksInFlight
-	if now-c.sentAt >= checkGap {
-		most = spacedChecks
+	check, now, most := c.next, rs.gateway.Env.Now(), checksInFlight
+	if now-c.sentAt >= CheckGap {
+		most = SpacedChecks
 	}
 	if len(c.inFlight) >= most && check.waiting > 0 {
 		return
@@ -285,13 +289,13 @@ func (rs *reads) sendCheck(c *checker) {
 	}
 	check.turn, check.sentAt, c.sentAt = rs.turn, now, now
 	if check.waiting > 0 {
-		check.sent = rs.gateway.links.Call(c.shard, versions, func(a *command.Answer) { rs.checked(check, a) })
+		check.sent = rs.gateway.Links.Call(c.shard, versions, func(a *command.Answer) { rs.checked(check, a) })
 		c.inFlight = append(c.inFlight, check.sent)
 	}
 }
 
-func (rs *reads) checked(check *versionCheck, a *command.Answer) {
-	now := rs.gateway.env.Now()
+func (rs *Room) checked(check *versionCheck, a *command.Answer) {
+	now := rs.gateway.Env.Now()
 	rs.slowestCheck = max(rs.slowestCheck, now-check.sentAt)
 	for i, b := range check.bags {
 		var version command.BagVersion // a refusal has none, and confirms nothing
@@ -301,25 +305,25 @@ func (rs *reads) checked(check *versionCheck, a *command.Answer) {
 		b.hear(version, now)
 		b.confirmed, b.confirmedAfter = version, check.turn
 	}
-	check.each(func(r *read) {
+	check.each(func(r *Read) {
 		switch {
 		case r.lookup == nil:
-			r.leave()
+			r.Leave()
 		case r.copy.version == r.lookup.bag.version:
 			r.end(&r.copy.outcome)
 		default:
-			r.leave()
+			r.Leave()
 			rs.fetch(r)
 		}
 	})
 }
 
-// flush sends the calls that this turn's reads have joined.
-func (rs *reads) flush() {
+// Flush sends the calls that this turn's reads have joined.
+func (rs *Room) Flush() {
 	for _, f := range rs.fetches {
 		f.lookup.unsent[f.command.IfNone] = nil
 		if f.waiting > 0 {
-			f.sent = rs.gateway.links.CallFor(f.origin, f.lookup.shard, &f.command, func(a *command.Answer) { rs.fetched(f, a) })
+			f.sent = rs.gateway.Links.CallFor(f.origin, f.lookup.shard, &f.command, func(a *command.Answer) { rs.fetched(f, a) })
 		}
 	}
 	clear(rs.fetches)
@@ -331,13 +335,13 @@ func (rs *reads) flush() {
 	rs.turn++
 }
 
-// tick gives up the optional reads that have waited too long.
-func (rs *reads) tick() {
-	now := rs.gateway.env.Now()
+// Tick gives up the optional reads that have waited too long.
+func (rs *Room) Tick() {
+	now := rs.gateway.Env.Now()
 	rs.slowestCheck -= rs.slowestCheck / 100
 	for _, c := range rs.timed {
 		if now >= c.deadline {
-			c.each(func(r *read) {
+			c.each(func(r *Read) {
 				if r.optional {
 					r.end(nil)
 				}

@@ -1,4 +1,4 @@
-package gateway
+package routing
 
 import (
 	"slices"
@@ -14,7 +14,7 @@ import (
 
 // checkColumns returns the first tuple of the block at the start of batch, and how many it has.
 // opens says that they must be routed as rows.
-func (r *router) checkColumns(batch []byte, scratch []tuple.Field) (first []tuple.Field, count int, rest []byte, opens bool, err error) {
+func (r *Router) checkColumns(batch []byte, scratch []tuple.Field) (first []tuple.Field, count int, rest []byte, opens bool, err error) {
 	constant, err := tuple.CheckColumns(batch)
 	if err != nil {
 		return nil, 0, nil, false, errcode.New(errcode.Invalid, "%v", err)
@@ -28,7 +28,7 @@ func (r *router) checkColumns(batch []byte, scratch []tuple.Field) (first []tupl
 }
 
 // transpose turns a run into columns if that pays. Delayed tuples are stored as rows anyway.
-func (r *router) transpose(run *command.Run) {
+func (r *Router) transpose(run *command.Run) {
 	p := r.checker
 	if run.Count < uint32(p.transposer.LeastTuples()) || run.Schedule.DelayMillis > 0 || run.Schedule.Member || tuple.StartsWithColumns(run.Tuples) {
 		return

@@ -1,4 +1,4 @@
-package gateway
+package routing
 
 import (
 	"bytes"
@@ -12,24 +12,25 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// effectChecker is the memory that one goroutine at a time reuses to check patterns, tuples and updates.
-type effectChecker struct {
+// Checker is the memory that one goroutine at a time reuses to check patterns, tuples and updates.
+type Checker struct {
 	routes
 	lastKeepBest checkedUpdate
 	transposer   tuple.Transposer
 	blocks       []byte
 }
 
-func newEffectChecker() effectChecker {
-	return effectChecker{transposer: tuple.Transposer{Eager: threshold.Small}}
+// NewChecker returns a checker that remembers no route.
+func NewChecker() Checker {
+	return Checker{transposer: tuple.Transposer{Eager: threshold.Small}}
 }
 
-// forgetRoutes is for when the spaces may have changed.
-func (p *effectChecker) forgetRoutes() { p.routes, p.lastKeepBest = routes{}, checkedUpdate{} }
+// ForgetRoutes is for when the spaces may have changed.
+func (p *Checker) ForgetRoutes() { p.routes, p.lastKeepBest = routes{}, checkedUpdate{} }
 
-// router checks tuples and updates, and gathers them into one parcel for each shard.
-type router struct {
-	checker   *effectChecker
+// Router checks tuples and updates, and gathers them into one parcel for each shard.
+type Router struct {
+	checker   *Checker
 	placement *tuple.Placement
 	// parcels are those of the effects that are being routed. Their spare room, and that of
 	// firstRuns, serves the next effects, so that a batch needs few allocations.
@@ -48,31 +49,31 @@ type router struct {
 	fanIns     fanIns
 }
 
-// newRouter returns the router for one request, whose tuples and updates have effectBytes.
-func (p *effectChecker) newRouter(placement *tuple.Placement, effectBytes int) router {
-	return router{checker: p, placement: placement, room: limits.RequestBytes - effectBytes}
+// NewRouter returns the router for one request, whose tuples and updates have EffectBytes.
+func (p *Checker) NewRouter(placement *tuple.Placement, effectBytes int) Router {
+	return Router{checker: p, placement: placement, room: limits.RequestBytes - effectBytes}
 }
 
-// useMemory has the router fill the spare room of two empty slices before it allocates.
-func (r *router) useMemory(parcels []command.Parcel, runs []command.Run) {
+// UseMemory has the router fill the spare room of two empty slices before it allocates.
+func (r *Router) UseMemory(parcels []command.Parcel, runs []command.Run) {
 	r.parcels, r.firstRuns = parcels, runs
 }
 
 // Runs counts those of all effects so far.
-func (r *router) Runs() int { return r.runs }
+func (r *Router) Runs() int { return r.runs }
 
 // HasSchedule reports whether any tuples so far have had a priority or a delay.
-func (r *router) HasSchedule() bool { return r.scheduled }
+func (r *Router) HasSchedule() bool { return r.scheduled }
 
-// lastJobShard returns the shard of the latest group's last job, if the effects have had a group.
-func (r *router) lastJobShard() (shard uint32, ok bool) {
+// LastJobShard returns the shard of the latest group's last job, if the effects have had a group.
+func (r *Router) LastJobShard() (shard uint32, ok bool) {
 	return r.fanIns.open.Shard, r.fanIns.open.ID != 0
 }
 
-// routeFinish is route for the effects of a finish. The secret of one of its claims makes the IDs of its groups unique.
-func (r *router) routeFinish(secret uint64, tuples []byte, updates []wire.Update) ([]command.Parcel, error) {
+// RouteFinish is route for the effects of a finish. The secret of one of its claims makes the IDs of its groups unique.
+func (r *Router) RouteFinish(secret uint64, tuples []byte, updates []wire.Update) ([]command.Parcel, error) {
 	r.fanIns = fanIns{seed: secret}
-	return r.route(tuples, updates)
+	return r.Route(tuples, updates)
 }
 
 type lastRun struct {
@@ -81,8 +82,8 @@ type lastRun struct {
 	schedule  wire.Schedule
 }
 
-// route returns the parcels of one out's or one group's effects.
-func (r *router) route(tuples []byte, updates []wire.Update) ([]command.Parcel, error) {
+// Route returns the parcels of one out's or one group's effects.
+func (r *Router) Route(tuples []byte, updates []wire.Update) ([]command.Parcel, error) {
 	r.parcels, r.lastRuns, r.fanIns.lastRuns = r.parcels[len(r.parcels):], nil, nil
 	if err := r.routeTuples(tuples, wire.Schedule{}, 0); err != nil {
 		return nil, err
@@ -99,13 +100,13 @@ func (r *router) route(tuples []byte, updates []wire.Update) ([]command.Parcel, 
 		if err != nil {
 			return nil, err
 		}
-		r.addUpdate(to.span.Home(), checked)
+		r.addUpdate(to.Span.Home(), checked)
 	}
 	return slices.Clip(r.parcels), nil
 }
 
 // checkOperands is checkEffect for an update whose operand may be a batch.
-func (r *router) checkOperands(u *wire.Update) (to *route, err error) {
+func (r *Router) checkOperands(u *wire.Update) (to *Route, err error) {
 	for one, rest := *u, u.Operand; ; {
 		size := tuple.Size(rest)
 		if size < 0 || !u.MayHaveOperands() {
@@ -131,7 +132,7 @@ func (r *router) checkOperands(u *wire.Update) (to *route, err error) {
 }
 
 // routeTuples splits a mixed batch into runs of one signature, schedule and shard. index is that of its first tuple.
-func (r *router) routeTuples(batch []byte, schedule wire.Schedule, index int) error {
+func (r *Router) routeTuples(batch []byte, schedule wire.Schedule, index int) error {
 	var (
 		scratch       [8]tuple.Field
 		buffers       [2][64]byte
@@ -196,7 +197,7 @@ func (r *router) routeTuples(batch []byte, schedule wire.Schedule, index int) er
 }
 
 // addRun joins a run to the last one of its shard if they have the same signature, as in a batch of keyed tuples.
-func (r *router) addRun(shard uint32, signature tuple.Signature, run command.Run) {
+func (r *Router) addRun(shard uint32, signature tuple.Signature, run command.Run) {
 	if run.Count == 0 {
 		return
 	}
@@ -230,7 +231,7 @@ func (r *router) addRun(shard uint32, signature tuple.Signature, run command.Run
 }
 
 // addUpdate takes a slice of one update, with no spare room.
-func (r *router) addUpdate(shard uint32, update []wire.Update) {
+func (r *Router) addUpdate(shard uint32, update []wire.Update) {
 	at := slices.IndexFunc(r.parcels, func(parcel command.Parcel) bool { return parcel.Shard == shard })
 	if at < 0 {
 		r.parcels = append(r.parcels, command.Parcel{Shard: shard, Updates: update})

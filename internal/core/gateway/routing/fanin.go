@@ -1,4 +1,4 @@
-package gateway
+package routing
 
 import (
 	"encoding/binary"
@@ -27,8 +27,8 @@ type bagOnShard struct {
 	signature string
 }
 
-// groupID is never zero.
-func groupID(seed, other uint64) uint64 {
+// GroupID is never zero.
+func GroupID(seed, other uint64) uint64 {
 	return xxhash.Sum64(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, seed), other)) | 1<<63
 }
 
@@ -37,7 +37,7 @@ func (f *fanIns) tie(run *command.Run, shard uint32) {
 	case !isLast && !run.Schedule.Member:
 		return
 	case isLast && run.Count == 1:
-		f.open = command.FanIn{ID: groupID(f.seed, f.open.ID), Shard: shard}
+		f.open = command.FanIn{ID: GroupID(f.seed, f.open.ID), Shard: shard}
 	case isLast || f.open.ID == 0:
 		f.err = errcode.New(errcode.Invalid, "a group has one last job, which comes before its members")
 	case f.members == nil:

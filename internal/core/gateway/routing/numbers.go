@@ -1,4 +1,4 @@
-package gateway
+package routing
 
 import (
 	"bytes"
@@ -11,7 +11,7 @@ import (
 )
 
 // checkNumbers is for a finish's update with Numbers that has passed the other checks. It returns the update for its shard.
-func (r *router) checkNumbers(u wire.Update, to *route) ([]wire.Update, error) {
+func (r *Router) checkNumbers(u wire.Update, to *Route) ([]wire.Update, error) {
 	if r.placement.SplitsNumbers {
 		return nil, errcode.New(errcode.Invalid, "this space is from before release 0.4, and keeps ints and floats apart; give the result's types with --results")
 	}

@@ -1,39 +1,41 @@
-package gateway
+// Package routing checks patterns, tuples and updates, and says which shards they belong on. It is pure, and runs off the loop.
+package routing
 
 import (
 	"bytes"
 
+	"github.com/shardline/shardline/internal/core/gateway/memory"
 	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
-// route is a checked pattern and where its matches can be. Requests share it, so it never changes.
-type route struct {
-	pattern *tuple.Pattern
-	// text is the encoded pattern, as a key for maps.
-	text string
-	span span.Span
-	// signature is nil unless all matches have the same.
-	signature tuple.Signature
+// Route is a checked pattern and where its matches can be. Requests share it, so it never changes.
+type Route struct {
+	Parsed *tuple.Pattern
+	// Text is the encoded pattern, as a key for maps.
+	Text string
+	Span span.Span
+	// Signature is nil unless all matches have the same.
+	Signature tuple.Signature
 	keyField  int
 }
 
-// newRoute keeps encoded.
-func newRoute(encoded []byte, placement *tuple.Placement) (*route, error) {
+// NewRoute keeps encoded.
+func NewRoute(encoded []byte, placement *tuple.Placement) (*Route, error) {
 	pattern, err := tuple.ParsePattern(encoded)
 	if err != nil {
 		return nil, err
 	}
-	to := &route{pattern: pattern, text: string(encoded), span: span.Of(pattern, placement), keyField: placement.KeyField(pattern.Fields)}
-	to.signature, _ = pattern.Signature()
+	to := &Route{Parsed: pattern, Text: string(encoded), Span: span.Of(pattern, placement), keyField: placement.KeyField(pattern.Fields)}
+	to.Signature, _ = pattern.Signature()
 	return to, nil
 }
 
-// keptPatternBytes is the size up to which a pattern's route, or a copy of its match, is kept.
-const keptPatternBytes = 256
+// KeptPatternBytes is the size up to which a pattern's route, or a copy of its match, is kept.
+const KeptPatternBytes = 256
 
-var keptRouteBytes = threshold.Of(1<<20, 4*entryBytes)
+var keptRouteBytes = threshold.Of(1<<20, 4*memory.EntryBytes)
 
 type routeKey struct {
 	space   uint64
@@ -43,25 +45,26 @@ type routeKey struct {
 // routes are those of recent patterns, since a campaign sends the same few with every job.
 // The table is emptied when it is full. Its zero value is ready for use.
 type routes struct {
-	byQuery map[routeKey]*route
+	byQuery map[routeKey]*Route
 	bytes   int
 }
 
-func (rs *routes) routeOf(pattern []byte, placement *tuple.Placement) (*route, error) {
+// RouteOf checks a pattern and returns its route, which may be one that an earlier request had.
+func (rs *routes) RouteOf(pattern []byte, placement *tuple.Placement) (*Route, error) {
 	if known := rs.byQuery[routeKey{space: placement.Space, pattern: string(pattern)}]; known != nil {
 		return known, nil
 	}
-	if len(pattern) > keptPatternBytes {
-		return newRoute(pattern, placement)
+	if len(pattern) > KeptPatternBytes {
+		return NewRoute(pattern, placement)
 	}
-	to, err := newRoute(bytes.Clone(pattern), placement)
+	to, err := NewRoute(bytes.Clone(pattern), placement)
 	if err != nil {
 		return nil, err
 	}
 	if rs.byQuery == nil || rs.bytes > keptRouteBytes {
-		*rs = routes{byQuery: map[routeKey]*route{}}
+		*rs = routes{byQuery: map[routeKey]*Route{}}
 	}
-	rs.bytes += entryBytes + 2*len(pattern) + 4*to.span.Len()
-	rs.byQuery[routeKey{space: placement.Space, pattern: to.text}] = to
+	rs.bytes += memory.EntryBytes + 2*len(pattern) + 4*to.Span.Len()
+	rs.byQuery[routeKey{space: placement.Space, pattern: to.Text}] = to
 	return to, nil
 }

@@ -1,4 +1,4 @@
-package gateway
+package routing
 
 import (
 	"bytes"
@@ -12,38 +12,38 @@ import (
 type checkedUpdate struct {
 	space uint64
 	wire.Update
-	route *route
+	route *Route
 }
 
-// checkEffect is checkUpdate for a finish. Job after job sends the same keep-best with another operand,
+// checkEffect is CheckUpdate for a finish. Job after job sends the same keep-best with another operand,
 // and an operand that is like the initial tuple needs no further look.
-func (p *effectChecker) checkEffect(u *wire.Update, placement *tuple.Placement) (*route, error) {
+func (p *Checker) checkEffect(u *wire.Update, placement *tuple.Placement) (*Route, error) {
 	last := &p.lastKeepBest
 	if last.route != nil && last.space == placement.Space && last.Kind == u.Kind && last.Field == u.Field &&
-		last.route.text == string(u.Pattern) && bytes.Equal(last.Initial, u.Initial) {
+		last.route.Text == string(u.Pattern) && bytes.Equal(last.Initial, u.Initial) {
 		if alike, rest := tuple.SkipAlike(u.Initial, last.route.keyField, u.Operand, 1); alike == 1 && len(rest) == 0 {
 			return last.route, nil
 		}
 	}
-	to, err := p.checkUpdate(u, placement)
-	if err == nil && u.IsKeepBest() && len(u.Pattern)+len(u.Initial) <= keptPatternBytes {
+	to, err := p.CheckUpdate(u, placement)
+	if err == nil && u.IsKeepBest() && len(u.Pattern)+len(u.Initial) <= KeptPatternBytes {
 		*last = checkedUpdate{placement.Space, wire.Update{Kind: u.Kind, Field: u.Field, Initial: append(last.Initial[:0], u.Initial...)}, to}
 	}
 	return to, err
 }
 
-// checkUpdate returns the route of an update's pattern, once it is sure that the update cannot
+// CheckUpdate returns the route of an update's pattern, once it is sure that the update cannot
 // change a tuple's signature or move it to another shard.
-func (p *effectChecker) checkUpdate(u *wire.Update, placement *tuple.Placement) (*route, error) {
-	to, err := p.routeOf(u.Pattern, placement)
+func (p *Checker) CheckUpdate(u *wire.Update, placement *tuple.Placement) (*Route, error) {
+	to, err := p.RouteOf(u.Pattern, placement)
 	if err != nil {
 		return nil, err
 	}
-	if !to.span.IsDirected() || to.signature == nil {
+	if !to.Span.IsDirected() || to.Signature == nil {
 		return nil, errcode.New(errcode.Invalid,
 			"an update needs a directed pattern: a value first, and for the space's key if it has one, and a type for every other field")
 	}
-	pattern, signature, key := to.pattern, to.signature, to.keyField
+	pattern, signature, key := to.Parsed, to.Signature, to.keyField
 	fits := func(role string, encoded []byte) error {
 		var scratch [8]tuple.Field
 		var buffer [64]byte

@@ -1,4 +1,4 @@
-package gateway
+package stock
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -39,19 +40,19 @@ const (
 type plan struct {
 	isCurrent bool
 	// weighted are the stocks whose weight is not 0.
-	weighted []*stock
+	weighted []*Stock
 	// oldest has had jobs for longest, however few. It is nil if none has any.
-	oldest    *stock
-	favourite *stock
+	oldest    *Stock
+	favourite *Stock
 }
 
-func (s *stockTable) currentPlan() *plan {
+func (s *Table) currentPlan() *plan {
 	p := &s.plan
 	if p.isCurrent {
 		return p
 	}
 	p.isCurrent, p.oldest, p.weighted = true, nil, p.weighted[:0]
-	var oldestPlenty *stock
+	var oldestPlenty *Stock
 	for _, k := range s.known {
 		if k.weight = 0; s.hasJobs(k) {
 			if p.oldest = older(p.oldest, k); k.jobs >= plenty {
@@ -59,20 +60,20 @@ func (s *stockTable) currentPlan() *plan {
 			}
 		}
 	}
-	p.weighted = slices.DeleteFunc(p.weighted, func(k *stock) bool { return s.isOverdue(oldestPlenty, k) })
+	p.weighted = slices.DeleteFunc(p.weighted, func(k *Stock) bool { return s.isOverdue(oldestPlenty, k) })
 	for _, k := range p.weighted {
-		k.isNear = s.room.links.Leads(k.shard)
+		k.isNear = s.room.Links.Leads(k.shard)
 	}
 	weigh(p.weighted)
-	if s.room.cluster.View().IsLarge() {
+	if s.room.Cluster.View().IsLarge() {
 		s.gatherFar()
 	}
-	p.weighted = slices.DeleteFunc(p.weighted, func(k *stock) bool { return k.weight == 0 })
+	p.weighted = slices.DeleteFunc(p.weighted, func(k *Stock) bool { return k.weight == 0 })
 	return p
 }
 
 // weigh shares out the stocks' jobs as weights. What the far ones do not get of theirs goes to the near ones.
-func weigh(stocks []*stock) {
+func weigh(stocks []*Stock) {
 	var all, near, nearShards, excess float64
 	for _, k := range stocks {
 		if all += float64(k.jobs); k.isNear {
@@ -93,9 +94,9 @@ func weigh(stocks []*stock) {
 }
 
 // gatherFar gives the favourite the weight of all the far stocks.
-func (s *stockTable) gatherFar() {
+func (s *Table) gatherFar() {
 	p, total := &s.plan, 0.0
-	isFar := func(k *stock) bool { return !k.isNear }
+	isFar := func(k *Stock) bool { return !k.isNear }
 	p.favourite = best(s.seed, p.weighted, isFar, p.favourite, favouriteBonus)
 	for _, k := range p.weighted {
 		if isFar(k) {
@@ -108,7 +109,7 @@ func (s *stockTable) gatherFar() {
 }
 
 // best returns the admitted stock that scores highest for a chooser, or nil. The incumbent, which may be nil, has a bonus.
-func best(chooser uint64, stocks []*stock, admits func(*stock) bool, incumbent *stock, bonus float64) (chosen *stock) {
+func best(chooser uint64, stocks []*Stock, admits func(*Stock) bool, incumbent *Stock, bonus float64) (chosen *Stock) {
 	highest := 0.0
 	for _, k := range stocks {
 		if !admits(k) {
@@ -133,7 +134,7 @@ func liking(chooser uint64, shard uint32) float64 {
 }
 
 // older returns the stock that has had jobs for longer. The first may be nil.
-func older(k, other *stock) *stock {
+func older(k, other *Stock) *Stock {
 	if k == nil || other.since < k.since {
 		return other
 	}
@@ -141,25 +142,26 @@ func older(k, other *stock) *stock {
 }
 
 // isOverdue reports whether one stock's jobs have waited far longer than another's.
-func (s *stockTable) isOverdue(k, other *stock) bool {
-	now := s.room.env.Now()
+func (s *Table) isOverdue(k, other *Stock) bool {
+	now := s.room.Env.Now()
 	return now-k.since > 2*(now-other.since)+overdueAfter
 }
 
-// claimant is a client that wants jobs.
-type claimant struct {
+// Claimant is a client that wants jobs.
+type Claimant struct {
 	client uint64
 	// isLoop says that it goes elsewhere if a shard does not answer. Any other would wait for as long as that is down.
 	isLoop bool
 }
 
-func (r *Request) claimant() claimant { return claimant{r.client.id, r.Op == wire.OpSettle} }
+// ClaimantOf returns the client of a request for jobs.
+func ClaimantOf(r *kernel.Request) Claimant { return Claimant{r.Client.ID(), r.Op == wire.OpSettle} }
 
 // choose returns the stock for a worker that is on here, which may be nil. It returns nil if no shard has plenty.
 // A worker that is no loop gets only a shard that has just answered. A better one is asked to, for the next.
-func (s *stockTable) choose(c claimant, here *stock) *stock {
+func (s *Table) choose(c Claimant, here *Stock) *Stock {
 	p := s.currentPlan()
-	k := best(c.client, p.weighted, func(*stock) bool { return true }, here, stayBonus)
+	k := best(c.client, p.weighted, func(*Stock) bool { return true }, here, stayBonus)
 	switch {
 	case k == nil:
 		return nil
@@ -172,20 +174,20 @@ func (s *stockTable) choose(c claimant, here *stock) *stock {
 		return k
 	}
 	s.poke(k)
-	return best(c.client, p.weighted, func(k *stock) bool { return k == here || s.isAnswering(k) }, here, stayBonus)
+	return best(c.client, p.weighted, func(k *Stock) bool { return k == here || s.isAnswering(k) }, here, stayBonus)
 }
 
-// chooseUrgent is choose for a worker that has no shard, unless another has a higher priority.
-func (s *stockTable) chooseUrgent(c claimant) *stock {
+// ChooseUrgent is choose for a worker that has no shard, unless another has a higher priority.
+func (s *Table) ChooseUrgent(c Claimant) *Stock {
 	k := s.choose(c, nil)
-	return cmp.Or(s.moreUrgent(k), k)
+	return cmp.Or(s.MoreUrgent(k), k)
 }
 
-// moreUrgent returns the stock with the highest priority if that is above here's, and otherwise nil.
+// MoreUrgent returns the stock with the highest priority if that is above here's, and otherwise nil.
 // Among equals it takes the one with the most such jobs. here may be nil.
-func (s *stockTable) moreUrgent(here *stock) (best *stock) {
+func (s *Table) MoreUrgent(here *Stock) (best *Stock) {
 	least := s.priority(here)
-	if !s.anyAbove(least) {
+	if !s.AnyAbove(least) {
 		return nil
 	}
 	for _, shard := range s.watched {
@@ -197,17 +199,17 @@ func (s *stockTable) moreUrgent(here *stock) (best *stock) {
 	return best
 }
 
-// hasMoreUrgentThan reports whether another shard has a higher priority than this one.
-func (s *stockTable) hasMoreUrgentThan(shard uint32) bool {
-	return s.moreUrgent(s.stocks[shard]) != nil
+// HasMoreUrgentThan reports whether another shard has a higher priority than this one.
+func (s *Table) HasMoreUrgentThan(shard uint32) bool {
+	return s.MoreUrgent(s.stocks[shard]) != nil
 }
 
-// after returns the stock for the next job of a worker on this shard, or nil. Workers
+// After returns the stock for the next job of a worker on this shard, or nil. Workers
 // seldom change shards, because each that they visit must keep a record of them, and
 // because they would otherwise all rush to and fro.
-func (s *stockTable) after(c claimant, shard uint32) *stock {
+func (s *Table) After(c Claimant, shard uint32) *Stock {
 	here := s.stocks[shard]
-	if urgent := s.moreUrgent(here); urgent != nil {
+	if urgent := s.MoreUrgent(here); urgent != nil {
 		return urgent
 	}
 	if here == nil || here.jobs < plenty && s.priority(here) == 0 {
@@ -216,7 +218,7 @@ func (s *stockTable) after(c claimant, shard uint32) *stock {
 	return s.rethink(c, here)
 }
 
-func (s *stockTable) rethink(c claimant, here *stock) *stock {
+func (s *Table) rethink(c Claimant, here *Stock) *Stock {
 	s.stays++
 	if s.stays%rethinkEvery == 0 || c.isLoop && here.weight == 0 { // A loop moves at no cost, so one that is astray need not wait.
 		if other := s.choose(c, here); other != nil && s.priority(other) >= s.priority(here) {
@@ -226,40 +228,40 @@ func (s *stockTable) rethink(c claimant, here *stock) *stock {
 	return here
 }
 
-// isWorthTrying reports whether a claim should follow its hint: the shard has plenty, overdue or urgent jobs, and no other has more urgent ones.
-func (s *stockTable) isWorthTrying(shard uint32) bool {
+// IsWorthTrying reports whether a claim should follow its hint: the shard has plenty, overdue or urgent jobs, and no other has more urgent ones.
+func (s *Table) IsWorthTrying(shard uint32) bool {
 	k := s.stocks[shard]
-	if k == nil || s.moreUrgent(k) != nil {
+	if k == nil || s.MoreUrgent(k) != nil {
 		return false
 	}
 	return s.priority(k) > 0 || s.isAnswering(k) && (k.jobs >= plenty || k == s.currentPlan().oldest && len(s.plan.weighted) > 0)
 }
 
-// keepsWorker reports whether a finish should claim the next job on its own shard.
+// KeepsWorker reports whether a finish should claim the next job on its own shard.
 // Otherwise the worker's client asks anew.
-func (s *stockTable) keepsWorker(c claimant, shard uint32) bool {
+func (s *Table) KeepsWorker(c Claimant, shard uint32) bool {
 	if tours := s.startsTour(); tours {
 		s.tourOwed = true
 		return false
 	}
 	// A lone worker on a far shard may have only its own old word to go by. It stays to finish the last few jobs.
 	here := s.stocks[shard]
-	return s.moreUrgent(here) == nil && (here == nil || here.jobs < plenty || s.rethink(c, here) == here)
+	return s.MoreUrgent(here) == nil && (here == nil || here.jobs < plenty || s.rethink(c, here) == here)
 }
 
-// redirect returns the hint for a worker that was not kept on a shard. The hint also tells
+// Redirect returns the hint for a worker that was not kept on a shard. The hint also tells
 // the worker that the shard was not searched, and so may have a free job.
-func (s *stockTable) redirect(c claimant, shard uint32) *wire.Attempt {
-	if k := s.chooseUrgent(c); k != nil {
+func (s *Table) Redirect(c Claimant, shard uint32) *wire.Attempt {
+	if k := s.ChooseUrgent(c); k != nil {
 		shard = k.shard
 	}
 	return &wire.Attempt{Number: 1, Shard: shard}
 }
 
-// divertsLoop reports whether a loop on this shard should get no jobs here, because its hint leads to more urgent
+// DivertsLoop reports whether a loop on this shard should get no jobs here, because its hint leads to more urgent
 // ones, which would wait behind them. Only as many loops are diverted as there are such jobs.
-func (s *stockTable) divertsLoop(shard uint32) bool {
-	k := s.moreUrgent(s.stocks[shard])
+func (s *Table) DivertsLoop(shard uint32) bool {
+	k := s.MoreUrgent(s.stocks[shard])
 	if k == nil || k.urgency.diverted >= k.urgency.jobs {
 		return false
 	}
@@ -267,12 +269,12 @@ func (s *stockTable) divertsLoop(shard uint32) bool {
 	return true
 }
 
-// hintForLoop returns a better shard for the next claims of a loop that has asked for so many jobs on this one, or nil.
-func (s *stockTable) hintForLoop(c claimant, shard, jobs uint32) *wire.Attempt {
+// HintForLoop returns a better shard for the next claims of a loop that has asked for so many jobs on this one, or nil.
+func (s *Table) HintForLoop(c Claimant, shard, jobs uint32) *wire.Attempt {
 	next := shard
 	if toured, tours := s.tourShard(); tours {
 		next = toured
-	} else if k := s.after(c, shard); k != nil && k.shard != shard {
+	} else if k := s.After(c, shard); k != nil && k.shard != shard {
 		next = k.shard
 		s.setJobs(k, k.jobs-min(k.jobs, uint64(jobs)))
 	}

@@ -1,4 +1,4 @@
-package gateway
+package stock
 
 import (
 	"maps"
@@ -8,14 +8,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/gatewaytest"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 )
 
 // fleet is the loops of one gateway, whose shards report what the test says.
 type fleet struct {
-	*stockTable
-	node *fakeNode
+	*Table
+	node *gatewaytest.FakeNode
 	// on has each loop's shard.
 	on []uint32
 }
@@ -23,9 +24,9 @@ type fleet struct {
 const fleetShards, fleetLoops = 63, 4000
 
 func newFleet(members int, jobs func(shard uint32) uint64) *fleet {
-	node, g := newFakeNode(3)
+	node, g := gatewaytest.NewFakeNode(3)
 	node.Catalog = topology.NewView(&catalog.State{Members: make([]catalog.Member, members)})
-	f := &fleet{stockTable: &stockTable{room: newStockRoom(g), stocks: map[uint32]*stock{}, tours: tours{touredAt: 2 * time.Hour}}, node: node}
+	f := &fleet{Table: &Table{room: New(g), stocks: map[uint32]*Stock{}, tours: tours{touredAt: 2 * time.Hour}}, node: node}
 	f.on = slices.Repeat([]uint32{1}, fleetLoops)
 	for shard := range uint32(fleetShards) {
 		f.stock(shard).isCounted = true
@@ -44,7 +45,7 @@ func (f *fleet) settle() (moved int, loops map[uint32]int) {
 	loops = map[uint32]int{}
 	for loop, from := range f.on {
 		for range 2 * rethinkEvery {
-			if hint := f.hintForLoop(claimant{uint64(loop), true}, f.on[loop], 0); hint != nil {
+			if hint := f.HintForLoop(Claimant{uint64(loop), true}, f.on[loop], 0); hint != nil {
 				f.on[loop] = hint.Shard
 			}
 		}
@@ -113,7 +114,7 @@ func TestAFewOldJobsGetOneLoopBeforeManyNewOnes(t *testing.T) {
 	f.on = slices.Repeat([]uint32{0}, fleetLoops)
 	var hinted []uint32
 	for loop := range uint64(100) {
-		if hint := f.hintForLoop(claimant{loop, true}, 0, 10); hint != nil {
+		if hint := f.HintForLoop(Claimant{loop, true}, 0, 10); hint != nil {
 			hinted = append(hinted, hint.Shard)
 		}
 	}
@@ -137,16 +138,16 @@ func TestALargeClustersGatewayGathersItsLoopsOnOneFarShard(t *testing.T) {
 }
 
 func TestAWorkerComesBackFromAFarShardHoweverLongItsJobWas(t *testing.T) {
-	node, g := newFakeNode(3)
+	node, g := gatewaytest.NewFakeNode(3)
 	node.Catalog = topology.NewView(&catalog.State{})
-	s := &stockTable{room: newStockRoom(g), stocks: map[uint32]*stock{}, tours: tours{touredAt: 2 * time.Hour}}
-	s.hear(1, 1000)
+	s := &Table{room: New(g), stocks: map[uint32]*Stock{}, tours: tours{touredAt: 2 * time.Hour}}
+	s.Hear(1, 1000)
 	node.Time += time.Minute
-	s.hear(0, 1000)
+	s.Hear(0, 1000)
 	kept := 0
-	for kept < rethinkEvery && s.keepsWorker(claimant{}, 1) {
+	for kept < rethinkEvery && s.KeepsWorker(Claimant{}, 1) {
 		kept++
 	}
 	require.Less(t, kept, rethinkEvery)
-	require.Zero(t, s.redirect(claimant{}, 1).Shard)
+	require.Zero(t, s.Redirect(Claimant{}, 1).Shard)
 }

@@ -1,8 +1,11 @@
-package gateway
+// Package stock estimates how many jobs each shard has, and chooses the shard on which a worker claims next.
+package stock
 
 import (
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
+	"github.com/shardline/shardline/internal/core/gateway/memory"
 	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -20,7 +23,7 @@ const (
 	// stockLife is how long a shard counts as answering. It is short because an attempt on a
 	// shard that has gone down must wait for it.
 	stockLife = wire.HintMillis * time.Millisecond
-	stockTick = 40 * time.Millisecond
+	StockTick = 40 * time.Millisecond
 	// stockTableLinger is how long an unused table is kept.
 	stockTableLinger = 5 * time.Second
 )
@@ -28,36 +31,37 @@ const (
 // plenty is the fewest matches for which a shard is tried without a reservation.
 var plenty = threshold.Of[uint64](32, 2)
 
-// stockRoom has the tables of one gateway.
-type stockRoom struct {
-	*Gateway
-	stockTables map[queryKey]*stockTable
+// Room has the tables of one gateway.
+type Room struct {
+	*kernel.Gateway
+	stockTables map[kernel.QueryKey]*Table
 	// stocked is their memory.
-	stocked account
+	stocked memory.Account
 	// watchingTables counts those that watch for urgent jobs.
 	watchingTables int
 }
 
-func newStockRoom(g *Gateway) *stockRoom {
-	room := &stockRoom{Gateway: g, stockTables: map[queryKey]*stockTable{}}
-	g.shareMemory(&room.stocked, 16)
+// New returns the room of one gateway.
+func New(g *kernel.Gateway) *Room {
+	room := &Room{Gateway: g, stockTables: map[kernel.QueryKey]*Table{}}
+	g.ShareMemory(&room.stocked, 16)
 	return room
 }
 
-// hasWorkers reports whether workers claim by the table of a query.
-func (g *stockRoom) hasWorkers(key queryKey) bool {
+// HasWorkers reports whether workers claim by the table of a query.
+func (g *Room) HasWorkers(key kernel.QueryKey) bool {
 	s := g.stockTables[key]
 	return s != nil && s.isForWorkers
 }
 
-// stockTable is where the matches of an open pattern, or those in a wide bag, were lately plentiful.
-type stockTable struct {
-	room *stockRoom
-	key  queryKey
+// Table is where the matches of an open pattern, or those in a wide bag, were lately plentiful.
+type Table struct {
+	room *Room
+	key  kernel.QueryKey
 	span *span.Follower
 	// known has the same stocks as a list.
-	stocks map[uint32]*stock
-	known  []*stock
+	stocks map[uint32]*Stock
+	known  []*Stock
 	plan   plan
 	// isWholeBag says that a shard counts the pattern's matches at once.
 	isWholeBag bool
@@ -74,10 +78,10 @@ type stockTable struct {
 	madeAt, usedAt time.Duration
 }
 
-// stock is what a table knows of one shard.
-type stock struct {
+// Stock is what a table knows of one shard.
+type Stock struct {
 	shard uint32
-	// jobs is its last word, less the claims sent there since. That last changed at changedAt.
+	// jobs is the number that the shard last reported, less the claims sent there since. changedAt is when it was last set.
 	jobs      uint64
 	changedAt time.Duration
 	// since is when it last had no job, or when the table was made.
@@ -92,45 +96,45 @@ type stock struct {
 }
 
 // Shard is the one that the stock is on.
-func (k *stock) Shard() uint32 { return k.shard }
+func (k *Stock) Shard() uint32 { return k.shard }
 
-// stockTableFor returns the table for a request that claims with its pattern. It is nil unless
+// TableFor returns the table for a request that claims with its pattern. It is nil unless
 // that pattern is open or its bag is wide, the request has no name, and there is room for the table.
-func (g *stockRoom) stockTableFor(r *Request) *stockTable {
+func (g *Room) TableFor(r *kernel.Request) *Table {
 	if r.Name != "" {
 		return nil
 	}
-	s := g.stockTableWithin(r, g.stocked.limit)
+	s := g.stockTableWithin(r, g.stocked.Limit)
 	if s != nil {
 		s.isForWorkers = true
 	}
 	return s
 }
 
-// urgencyTableFor returns the table for any other take, which goes by it only to urgent tuples. Such tables leave half the room to workers.
-func (g *stockRoom) urgencyTableFor(r *Request) *stockTable {
+// UrgencyTableFor returns the table for any other take, which goes by it only to urgent tuples. Such tables leave half the room to workers.
+func (g *Room) UrgencyTableFor(r *kernel.Request) *Table {
 	if r.Area != wire.Waiting || r.Op != wire.OpIn && r.Op != wire.OpInp && r.Op != wire.OpClaim {
 		return nil
 	}
-	return g.stockTableWithin(r, g.stocked.limit/2)
+	return g.stockTableWithin(r, g.stocked.Limit/2)
 }
 
-func (g *stockRoom) stockTableWithin(r *Request, limit int) *stockTable {
-	if r.route == nil || r.isNarrow() {
+func (g *Room) stockTableWithin(r *kernel.Request, limit int) *Table {
+	if r.Route == nil || r.IsNarrow() {
 		return nil
 	}
-	s := g.stockTables[r.queryKey()]
+	s := g.stockTables[r.QueryKey()]
 	if s == nil {
-		if g.stocked.used >= limit {
+		if g.stocked.Used >= limit {
 			return nil
 		}
-		s = &stockTable{room: g, key: r.queryKey(), stocks: map[uint32]*stock{}, seed: g.env.Random(), madeAt: g.env.Now()}
-		s.span = g.spans.Follow(r.knownSpan(), s.spanChanged)
-		g.stocked.used += stockTableBytes(s.key, s.span.Len())
-		s.isWholeBag = r.signature != nil && !r.pattern.Selective()
+		s = &Table{room: g, key: r.QueryKey(), stocks: map[uint32]*Stock{}, seed: g.Env.Random(), madeAt: g.Env.Now()}
+		s.span = g.Spans.Follow(r.KnownSpan(), s.spanChanged)
+		g.stocked.Used += stockTableBytes(s.key, s.span.Len())
+		s.isWholeBag = r.Signature != nil && !r.Parsed.Selective()
 		s.turn = int(s.seed % uint64(s.span.Len()))
 		g.stockTables[s.key] = s
-		g.after(stockTick, s.tick)
+		g.Later(StockTick, s.tick)
 	} else {
 		s.isReused = true
 	}
@@ -138,13 +142,13 @@ func (g *stockRoom) stockTableWithin(r *Request, limit int) *stockTable {
 	return s
 }
 
-func stockTableBytes(key queryKey, shards int) int {
-	return requestBytes + shards*(entryBytes+shardCopies*len(key.pattern))
+func stockTableBytes(key kernel.QueryKey, shards int) int {
+	return memory.RequestBytes + shards*(memory.EntryBytes+memory.ShardCopies*len(key.Pattern))
 }
 
 // spanChanged forgets the shards that have gone, and has those that are new watched.
-func (s *stockTable) spanChanged(before span.Span) {
-	s.room.stocked.used += stockTableBytes(s.key, s.span.Len()) - stockTableBytes(s.key, before.Len())
+func (s *Table) spanChanged(before span.Span) {
+	s.room.stocked.Used += stockTableBytes(s.key, s.span.Len()) - stockTableBytes(s.key, before.Len())
 	for _, shard := range before.Without(s.span.Span) {
 		s.forget(shard)
 	}
@@ -153,30 +157,30 @@ func (s *stockTable) spanChanged(before span.Span) {
 	}
 }
 
-func (s *stockTable) forget(shard uint32) {
+func (s *Table) forget(shard uint32) {
 	s.unwatch(shard)
 	if k := s.stocks[shard]; k != nil {
 		s.setJobs(k, 0)
 		if k.poked != nil {
-			s.room.links.Withdraw(k.poked, nil)
+			s.room.Links.Withdraw(k.poked, nil)
 		}
 	}
 }
 
-func (s *stockTable) tick() {
+func (s *Table) tick() {
 	g := s.room
 	if s.uses > 0 {
-		s.uses, s.usedAt = 0, g.env.Now()
+		s.uses, s.usedAt = 0, g.Env.Now()
 		s.startWatching()
 	}
 	s.tickSupply()
 	s.plan.isCurrent = false
-	if g.env.Now()-s.usedAt < stockTableLinger || s.isAwaited() {
-		g.after(stockTick, s.tick)
+	if g.Env.Now()-s.usedAt < stockTableLinger || s.isAwaited() {
+		g.Later(StockTick, s.tick)
 		return
 	}
 	delete(g.stockTables, s.key)
-	g.stocked.used -= stockTableBytes(s.key, s.span.Len())
+	g.stocked.Used -= stockTableBytes(s.key, s.span.Len())
 	s.span.Stop()
 	s.stopWatching()
 	s.endTour()
@@ -185,47 +189,47 @@ func (s *stockTable) tick() {
 	}
 }
 
-func (s *stockTable) stock(shard uint32) *stock {
+func (s *Table) stock(shard uint32) *Stock {
 	k := s.stocks[shard]
 	if k == nil {
-		k = &stock{shard: shard, since: s.madeAt}
+		k = &Stock{shard: shard, since: s.madeAt}
 		s.stocks[shard], s.known, s.plan.isCurrent = k, append(s.known, k), false
 	}
 	return k
 }
 
-// hear notes how many free matches a shard's leader has left after a claim.
-func (s *stockTable) hear(shard uint32, jobs uint64) {
+// Hear notes how many free matches a shard's leader has left after a claim.
+func (s *Table) Hear(shard uint32, jobs uint64) {
 	k := s.stock(shard)
 	s.plan.isCurrent = s.plan.isCurrent && (k.isCounted || s.isAnswering(k))
 	s.setJobs(k, jobs)
 	k.answeredAt = k.changedAt
 }
 
-func (s *stockTable) setJobs(k *stock, jobs uint64) {
+func (s *Table) setJobs(k *Stock, jobs uint64) {
 	if (jobs >= plenty) != (k.jobs >= plenty) || (jobs > 0) != (k.jobs > 0) {
 		s.plan.isCurrent = false
 	}
-	k.jobs, k.changedAt = jobs, s.room.env.Now()
+	k.jobs, k.changedAt = jobs, s.room.Env.Now()
 }
 
-// spend sets jobs aside for a claim on a shard that has plenty, or urgent ones.
-func (s *stockTable) spend(shard, jobs uint32) {
+// Spend sets jobs aside for a claim on a shard that has plenty, or urgent ones.
+func (s *Table) Spend(shard, jobs uint32) {
 	k := s.stocks[shard]
 	s.setJobs(k, k.jobs-min(k.jobs, uint64(max(jobs, 1))))
 	k.urgency.jobs -= min(k.urgency.jobs, uint64(max(jobs, 1)))
 }
 
-func (s *stockTable) isAnswering(k *stock) bool { return s.room.env.Now()-k.answeredAt < stockLife }
+func (s *Table) isAnswering(k *Stock) bool { return s.room.Env.Now()-k.answeredAt < stockLife }
 
 // hasJobs reports whether a shard probably has a free job, and is up.
-func (s *stockTable) hasJobs(k *stock) bool {
-	return k.jobs > 0 && (s.isAnswering(k) || k.isCounted && s.room.links.Silence(k.shard) < stockLife)
+func (s *Table) hasJobs(k *Stock) bool {
+	return k.jobs > 0 && (s.isAnswering(k) || k.isCounted && s.room.Links.Silence(k.shard) < stockLife)
 }
 
 // poke asks a shard to show that it is answering.
-func (s *stockTable) poke(k *stock) {
+func (s *Table) poke(k *Stock) {
 	if k.poked == nil || !k.poked.Waiting() {
-		k.poked = s.room.links.Call(k.shard, &command.CheckLeader{}, func(*command.Answer) { k.answeredAt = s.room.env.Now() })
+		k.poked = s.room.Links.Call(k.shard, &command.CheckLeader{}, func(*command.Answer) { k.answeredAt = s.room.Env.Now() })
 	}
 }

@@ -1,9 +1,10 @@
-package gateway
+package stock
 
 import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -55,7 +56,7 @@ type urgency struct {
 }
 
 // startWatching starts the table's calls, if it has none and the gateway has room for them.
-func (s *stockTable) startWatching() {
+func (s *Table) startWatching() {
 	g := s.room
 	if s.watching || g.watchingTables >= watchingTables || !s.isForWorkers && (!s.isReused || g.watchingTables >= watchingTables/2) {
 		return
@@ -67,9 +68,9 @@ func (s *stockTable) startWatching() {
 }
 
 // tickSupply goes back to a shard's report where the gateway's own guess has gone unconfirmed.
-func (s *stockTable) tickSupply() {
+func (s *Table) tickSupply() {
 	for _, shard := range s.watched {
-		if k := s.stocks[shard]; k.isCounted && s.room.env.Now()-k.changedAt >= reportLife && command.IsFarFrom(k.jobs, k.counted) {
+		if k := s.stocks[shard]; k.isCounted && s.room.Env.Now()-k.changedAt >= reportLife && command.IsFarFrom(k.jobs, k.counted) {
 			s.setJobs(k, k.counted)
 		}
 	}
@@ -80,25 +81,25 @@ func (s *stockTable) tickSupply() {
 
 // moveWatch has more shards watched. A waiting call must be pinged, so many gateways cannot all watch many shards. Each then
 // watches a window that moves round them, and keeps the shards that have urgent jobs, that its node leads or that it favours.
-func (s *stockTable) moveWatch() {
+func (s *Table) moveWatch() {
 	g := s.room
-	gateways := max(len(g.cluster.View().Gateways()), 1)
-	width, count := max(fanWidth, watchersPerShard*s.span.Len()/gateways), 1
-	keeps := g.links.Leads
+	gateways := max(len(g.Cluster.View().Gateways()), 1)
+	width, count := max(kernel.FanWidth, watchersPerShard*s.span.Len()/gateways), 1
+	keeps := g.Links.Leads
 	if led := slices.DeleteFunc(slices.Clone(s.span.Shards()), func(shard uint32) bool { return !keeps(shard) }); len(led) > width {
 		keeps = func(uint32) bool { return false } // The window always has some of so many.
 	}
 	switch near := slices.IndexFunc(s.unwatched, keeps); {
 	case width >= s.span.Len():
-		count = min(len(s.unwatched), fannedPatternBytes/len(s.key.pattern))
+		count = min(len(s.unwatched), kernel.FannedPatternBytes/len(s.key.Pattern))
 	case near >= 0:
 		s.unwatched[0], s.unwatched[near] = s.unwatched[near], s.unwatched[0]
-	case len(s.watched) >= width && g.env.Random()%uint64(gateways) >= windowMoves:
+	case len(s.watched) >= width && g.Env.Random()%uint64(gateways) >= windowMoves:
 		return
 	}
 	for _, shard := range s.unwatched[:count] {
 		k := s.stock(shard)
-		k.watchedAt = g.env.Now()
+		k.watchedAt = g.Env.Now()
 		s.askSupply(k)
 	}
 	s.watched, s.unwatched = append(s.watched, s.unwatched[:count]...), s.unwatched[count:]
@@ -113,13 +114,13 @@ func (s *stockTable) moveWatch() {
 	}
 }
 
-func (s *stockTable) askSupply(k *stock) {
+func (s *Table) askSupply(k *Stock) {
 	g, u := s.room, &k.urgency
-	asked := &command.Supply{Urgency: command.Urgency{Query: s.key.query(), Known: u.priority}, Jobs: k.counted}
+	asked := &command.Supply{Urgency: command.Urgency{Query: s.key.Query(), Known: u.priority}, Jobs: k.counted}
 	k.isCounted = true
-	k.call = g.links.Call(k.shard, asked, func(a *command.Answer) {
+	k.call = g.Links.Call(k.shard, asked, func(a *command.Answer) {
 		s.urgentShards[u.priority]--
-		u.priority, u.jobs, u.diverted, u.heardAt = a.Outcome.Priority, a.Stock, 0, g.env.Now()
+		u.priority, u.jobs, u.diverted, u.heardAt = a.Outcome.Priority, a.Stock, 0, g.Env.Now()
 		s.urgentShards[u.priority]++
 		if u.priority == 0 {
 			s.hearCount(k, a.Stock)
@@ -131,24 +132,24 @@ func (s *stockTable) askSupply(k *stock) {
 }
 
 // hearCount takes a report. The first says nothing of how long the jobs have been there.
-func (s *stockTable) hearCount(k *stock, jobs uint64) {
-	if now := s.room.env.Now(); k.counted == 0 && now-k.watchedAt >= reportLife {
+func (s *Table) hearCount(k *Stock, jobs uint64) {
+	if now := s.room.Env.Now(); k.counted == 0 && now-k.watchedAt >= reportLife {
 		k.since, s.plan.isCurrent = now, false
 	}
 	k.counted = jobs
 	s.setJobs(k, jobs)
 }
 
-func (s *stockTable) stopWatching() {
+func (s *Table) stopWatching() {
 	if s.watching {
 		s.room.watchingTables--
 	}
 }
 
-func (s *stockTable) unwatch(shard uint32) {
+func (s *Table) unwatch(shard uint32) {
 	if at := slices.Index(s.watched, shard); at >= 0 {
 		k := s.stocks[shard]
-		s.room.links.Withdraw(k.call, nil)
+		s.room.Links.Withdraw(k.call, nil)
 		s.urgentShards[k.urgency.priority]--
 		s.urgentShards[0]++
 		k.report, s.watched = report{}, slices.Delete(s.watched, at, at+1)
@@ -156,16 +157,17 @@ func (s *stockTable) unwatch(shard uint32) {
 	s.unwatched = slices.DeleteFunc(s.unwatched, func(other uint32) bool { return other == shard })
 }
 
-// isAwaited reports whether an unused table is still worth its calls, because a worker may come back from a long job.
-func (s *stockTable) isAwaited() bool {
-	unused := s.room.env.Now() - s.usedAt
+// IsAwaited reports whether an unused table is still worth its calls, because a worker may come back from a long job.
+func (s *Table) isAwaited() bool {
+	unused := s.room.Env.Now() - s.usedAt
 	if !s.isForWorkers { // Nothing tells whether a taker is still at work.
 		return s.isWholeBag && unused < takerLinger
 	}
-	return s.watching && unused < watchLinger && (s.anyAbove(0) || s.room.leases.holdsClaims())
+	return s.watching && unused < watchLinger && (s.AnyAbove(0) || s.room.Leases.HoldsClaims())
 }
 
-func (s *stockTable) anyAbove(priority uint8) bool {
+// AnyAbove reports whether some shard has a job of a higher priority.
+func (s *Table) AnyAbove(priority uint8) bool {
 	for _, shards := range s.urgentShards[priority+1:] {
 		if shards > 0 {
 			return true
@@ -175,15 +177,15 @@ func (s *stockTable) anyAbove(priority uint8) bool {
 }
 
 // priority is the highest that a shard is known to have a job of. k may be nil.
-func (s *stockTable) priority(k *stock) uint8 {
-	if k == nil || k.urgency.jobs == 0 || s.room.env.Now()-k.urgency.heardAt >= reportLife {
+func (s *Table) priority(k *Stock) uint8 {
+	if k == nil || k.urgency.jobs == 0 || s.room.Env.Now()-k.urgency.heardAt >= reportLife {
 		return 0
 	}
 	return k.urgency.priority
 }
 
-// noteGranted takes the jobs that a finish or settle has claimed off its shard's urgent ones.
-func (s *stockTable) noteGranted(shard uint32, granted *command.Outcome) {
+// NoteGranted takes the jobs that a finish or settle has claimed off its shard's urgent ones.
+func (s *Table) NoteGranted(shard uint32, granted *command.Outcome) {
 	switch u := &s.stock(shard).urgency; {
 	case granted.Priority == u.priority:
 		u.jobs -= min(u.jobs, granted.Count)

@@ -1,4 +1,4 @@
-package gateway
+package stock
 
 import (
 	"time"
@@ -30,17 +30,17 @@ type tours struct {
 	hasAnswered bool
 }
 
-// claimTours counts a claim, and reports whether it is one to leave to the reservation pool.
-func (s *stockTable) claimTours() bool {
+// ClaimTours counts a claim, and reports whether it is one to leave to the reservation pool.
+func (s *Table) ClaimTours() bool {
 	owed := s.tourOwed
 	s.tourOwed = false
 	return owed || s.startsTour()
 }
 
 // startsTour counts a request, and reports whether its worker is the next to tour.
-func (s *stockTable) startsTour() bool {
+func (s *Table) startsTour() bool {
 	s.sinceTour++
-	now := s.room.env.Now()
+	now := s.room.Env.Now()
 	if s.sinceTour < tourEvery || now-s.touredAt < tourGap {
 		return false
 	}
@@ -49,7 +49,7 @@ func (s *stockTable) startsTour() bool {
 }
 
 // tourShard counts a loop's request, and returns the shard that this loop should visit, if any.
-func (s *stockTable) tourShard() (shard uint32, ok bool) {
+func (s *Table) tourShard() (shard uint32, ok bool) {
 	t := &s.tours
 	shard, ok = t.shard, t.hasAnswered
 	t.hasAnswered = false
@@ -61,14 +61,14 @@ func (s *stockTable) tourShard() (shard uint32, ok bool) {
 		// Either call is answered by a leader that has its majority. A shard that has claims has workers, and needs no visit.
 		var question command.Command = &command.CheckLeader{}
 		if s.isWholeBag {
-			question = &command.Count{Query: s.key.query()}
+			question = &command.Count{Query: s.key.Query()}
 		}
-		t.asked = s.room.links.Call(t.shard, question, func(a *command.Answer) { t.hasAnswered = a.Claimed == 0 })
+		t.asked = s.room.Links.Call(t.shard, question, func(a *command.Answer) { t.hasAnswered = a.Claimed == 0 })
 	}
-	return shard, ok && s.room.links.Silence(shard) < stockLife
+	return shard, ok && s.room.Links.Silence(shard) < stockLife
 }
 
-func (s *stockTable) passEmptyShards() {
+func (s *Table) passEmptyShards() {
 	for range s.span.Len() {
 		if k := s.stocks[s.span.At((s.turn+1)%s.span.Len())]; k == nil || !k.isCounted || k.counted > 0 {
 			return
@@ -77,8 +77,8 @@ func (s *stockTable) passEmptyShards() {
 	}
 }
 
-func (s *stockTable) endTour() {
+func (s *Table) endTour() {
 	if asked := s.asked; asked != nil {
-		s.room.links.Withdraw(asked, nil)
+		s.room.Links.Withdraw(asked, nil)
 	}
 }

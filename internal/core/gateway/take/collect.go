@@ -1,4 +1,4 @@
-package gateway
+package take
 
 import (
 	"time"
@@ -49,7 +49,7 @@ type collection struct {
 func (t *openTake) collects() bool { return t.Max > 1 && (t.Op == wire.OpIn || t.Op == wire.OpInp) }
 
 func (p *reservationPool) keepsComing(last time.Duration) bool {
-	return p.room.env.Now()-last < flowGap*p.room.cluster.View().TimeoutScale()
+	return p.room.Env.Now()-last < flowGap*p.room.Cluster.View().TimeoutScale()
 }
 
 func (p *reservationPool) noteMatch() {
@@ -57,7 +57,7 @@ func (p *reservationPool) noteMatch() {
 	if !c.active || !p.keepsComing(c.flowAt) {
 		c.flow = 0
 	}
-	c.flow, c.flowAt = c.flow+1, p.room.env.Now()
+	c.flow, c.flowAt = c.flow+1, p.room.Env.Now()
 }
 
 // expectsMatch reports whether a probe of every shard would probably be wasted.
@@ -70,12 +70,12 @@ func (t *openTake) noteYield(shard uint32, taken, left uint64) {
 	if !t.collects() {
 		return
 	}
-	p := t.room.pools[t.queryKey()]
+	p := t.room.pools[t.QueryKey()]
 	if p == nil || p.sources[shard] == nil {
 		return
 	}
-	c, s, now := &p.collection, p.sources[shard], t.gateway.env.Now()
-	if t.gateway.links.Leads(shard) {
+	c, s, now := &p.collection, p.sources[shard], t.Gateway.Env.Now()
+	if t.Gateway.Links.Leads(shard) {
 		c.nearYield, c.nearAt = c.nearYield+taken, now
 		return
 	}
@@ -92,7 +92,7 @@ func (t *openTake) noteYield(shard uint32, taken, left uint64) {
 
 func (p *reservationPool) countNear() (near uint64) {
 	for shard := range p.sources {
-		if p.room.links.Leads(shard) {
+		if p.room.Links.Leads(shard) {
 			near++
 		}
 	}
@@ -102,7 +102,7 @@ func (p *reservationPool) countNear() (near uint64) {
 // endRests stocks the shards that have rested for long enough, or all if the near ones have run dry.
 func (p *reservationPool) endRests() {
 	c := &p.collection
-	for len(c.resting) > 0 && (p.room.env.Now() >= c.resting[0].restUntil || !p.keepsComing(c.nearAt)) {
+	for len(c.resting) > 0 && (p.room.Env.Now() >= c.resting[0].restUntil || !p.keepsComing(c.nearAt)) {
 		p.stocked, c.resting = append(p.stocked, c.resting[0]), c.resting[1:]
 	}
 }

@@ -1,4 +1,4 @@
-package gateway
+package take
 
 import (
 	"slices"
@@ -39,20 +39,20 @@ func (o *update) contend() {
 		g.contests++
 	}
 	c := o.contest
-	c.endsAt = g.env.Now() + contestLife
-	o.after(contestLife+time.Second, func() {
-		if o.contest == c && g.env.Now() >= c.endsAt {
+	c.endsAt = g.Env.Now() + contestLife
+	o.Later(contestLife+time.Second, func() {
+		if o.contest == c && g.Env.Now() >= c.endsAt {
 			o.endContest()
 		}
 	})
-	for _, shard := range o.knownSpan().Shards() {
+	for _, shard := range o.KnownSpan().Shards() {
 		at := slices.Index(c.shards, shard)
 		if at < 0 {
 			at, c.shards, c.queued = len(c.shards), append(c.shards, shard), append(c.queued, nil)
 		} else if c.queued[at].Waiting() {
 			continue
 		}
-		c.queued[at] = g.call(shard, &command.Reserve{Query: o.queryKey().query()}, func(a *command.Answer) {
+		c.queued[at] = g.Call(shard, &command.Reserve{Query: o.QueryKey().Query()}, func(a *command.Answer) {
 			if a.Outcome.Status == command.Done {
 				c.offers = append(c.offers, wire.Attempt{Shard: shard, Reservation: a.Token})
 			}
@@ -68,7 +68,7 @@ func (o *update) endContest() {
 	o.contest = nil
 	g.contests--
 	for at, shard := range c.shards {
-		g.links.Withdraw(c.queued[at], func(a *command.Answer) {
+		g.Links.Withdraw(c.queued[at], func(a *command.Answer) {
 			if a.Outcome.Status == command.Done {
 				g.decline(wire.Attempt{Shard: shard, Reservation: a.Token})
 			}

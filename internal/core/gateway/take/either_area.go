@@ -1,4 +1,4 @@
-package gateway
+package take
 
 import (
 	"time"
@@ -19,8 +19,8 @@ func (t *openTake) takesEitherArea() bool {
 }
 
 func (t *openTake) changeAreaAfter(turn time.Duration) {
-	t.after(turn, func() {
-		if !t.keepsArea && t.needs(t.gateway.links.IsStuck) {
+	t.Later(turn, func() {
+		if !t.keepsArea && t.Needs(t.Gateway.Links.IsStuck) {
 			t.changeArea()
 			turn = min(2*turn, longestAreaTurn)
 		}
@@ -32,7 +32,7 @@ func (t *openTake) changeAreaAfter(turn time.Duration) {
 // those would start their last jobs, which the cancel may have to remove from the silent shard.
 func (t *openTake) offerUnlessMembers(next wire.Attempt) {
 	t.keepsArea = true
-	t.call(next.Shard, &command.FindNotes{Space: t.Space}, func(a *command.Answer) {
+	t.Call(next.Shard, &command.FindNotes{Space: t.Space}, func(a *command.Answer) {
 		if t.keepsArea = a.Outcome.Status != command.None; t.keepsArea {
 			t.room.decline(next)
 			t.changeArea()

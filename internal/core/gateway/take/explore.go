@@ -1,10 +1,11 @@
-package gateway
+package take
 
 import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/threshold"
 )
 
@@ -15,8 +16,8 @@ import (
 // Of shards that are asked together, the nearest answers first. A taker that always meets a new pool would so never
 // reach the others. From a pattern's second pool on, each shard in turn therefore has a head start: it is asked alone.
 
-// firstWidth is how many shards such a pool asks at once while they have matches.
-var firstWidth = threshold.Of(4, 1)
+// FirstWidth is how many shards such a pool asks at once while they have matches.
+var FirstWidth = threshold.Of(4, 1)
 
 // unexplored is the shards that a pool has yet to ask.
 type unexplored struct {
@@ -36,9 +37,9 @@ type headStarts [4096]uint32
 const skipTurnOneIn = 64
 
 // nextHeadStart returns the index of the shard that a new pool asks alone, if there is one.
-func (g *takeRoom) nextHeadStart(key queryKey, shards []uint32) (index int, ok bool) {
-	turn := &g.headStarts[(xxhash.Sum64String(key.pattern)+key.space)%uint64(len(g.headStarts))]
-	random := g.env.Random()
+func (g *Room) nextHeadStart(key kernel.QueryKey, shards []uint32) (index int, ok bool) {
+	turn := &g.headStarts[(xxhash.Sum64String(key.Pattern)+key.Space)%uint64(len(g.headStarts))]
+	random := g.Env.Random()
 	if *turn == 0 {
 		*turn = uint32(random) | 1
 		return 0, false
@@ -48,11 +49,11 @@ func (g *takeRoom) nextHeadStart(key queryKey, shards []uint32) (index int, ok b
 		*turn++
 	}
 	index = int(*turn % uint32(len(shards)))
-	return index, !g.links.IsStuck(shards[index])
+	return index, !g.Links.IsStuck(shards[index])
 }
 
 // width is how many asks should be on their way while some shards are left.
-func (u *unexplored) width() int { return min(firstWidth+fanGrowth*u.misses, u.widest) }
+func (u *unexplored) width() int { return min(FirstWidth+kernel.FanGrowth*u.misses, u.widest) }
 
 func (p *reservationPool) startExploring() {
 	u, shards := &p.unexplored, p.span.Shards()
@@ -69,17 +70,17 @@ func (p *reservationPool) startExploring() {
 // leaveToExplore sets the shards that the pool has yet to ask.
 func (p *reservationPool) leaveToExplore(shards []uint32) {
 	u := &p.unexplored
-	u.widest = p.room.widest(len(p.key.pattern), p.span.Len())
-	u.asksAll = p.span.Len() <= widthFor(len(p.key.pattern))
+	u.widest = p.room.Widest(len(p.key.Pattern), p.span.Len())
+	u.asksAll = p.span.Len() <= kernel.WidthFor(len(p.key.Pattern))
 	if u.asksAll || len(shards) == 0 {
 		u.shards = shards
 		return
 	}
 	// Gateways begin at different shards, so that their takers do not meet.
-	first := p.room.env.Random() % uint64(len(shards))
+	first := p.room.Env.Random() % uint64(len(shards))
 	var near, far []uint32
 	for _, shard := range slices.Concat(shards[first:], shards[:first]) {
-		if p.room.links.Leads(shard) {
+		if p.room.Links.Leads(shard) {
 			near = append(near, shard)
 		} else {
 			far = append(far, shard)

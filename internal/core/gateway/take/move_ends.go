@@ -1,6 +1,7 @@
-package gateway
+package take
 
 import (
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -10,40 +11,40 @@ import (
 // and its "none" waits for the batches that earlier requests have left on their way there.
 
 // sendable returns the command that carries the request's take.
-func (r *Request) sendable(take *command.Take) command.Command {
-	if r.ships() {
+func sendable(r *kernel.Request, take *command.Take) command.Command {
+	if r.Ships() {
 		return &command.Ship{Take: *take, StopsAtLoads: r.StopAtLoads}
 	}
 	return take
 }
 
-func (o *directedTake) awaitArrivals() {
-	if o.endWrites(); o.Cancel {
-		o.timeOut()
+func (o *directedTake) AwaitArrivals() {
+	if o.EndWrites(); o.Cancel {
+		o.TimeOut()
 	} else {
-		o.askAboutArrivals(o.span)
+		askAboutArrivals(&o.Request, o.Span)
 	}
 }
 
-func (t *openTake) awaitArrivals() {
-	if t.endWrites(); t.Cancel {
-		t.timeOut()
+func (t *openTake) AwaitArrivals() {
+	if t.EndWrites(); t.Cancel {
+		t.TimeOut()
 	} else {
-		t.confirmSpan(0, nil, func() { t.askAboutArrivals(t.knownSpan()) })
+		t.ConfirmSpan(0, nil, func() { askAboutArrivals(&t.Request, t.KnownSpan()) })
 	}
 }
 
 // askAboutArrivals needs a span that has been right since the take's "none", as the answers have the target's epochs.
-func (r *Request) askAboutArrivals(sources span.Span) {
-	shards := &sweep{request: r, span: sources.Fixed(), isSmall: true, done: func() { r.reply(&wire.Reply{}) }}
-	shards.ask = func(shard uint32) {
-		r.call(shard, &command.Arrivals{Space: r.move.Space}, func(a *command.Answer) {
+func askAboutArrivals(r *kernel.Request, sources span.Span) {
+	shards := &kernel.Sweep{Request: r, Span: sources.Fixed(), IsSmall: true, Done: func() { r.Reply(&wire.Reply{}) }}
+	shards.Ask = func(shard uint32) {
+		r.Call(shard, &command.Arrivals{Space: r.Moving().Space}, func(a *command.Answer) {
 			if a.Outcome.Status != command.Done {
-				r.conclude(0, &a.Outcome)
+				r.Conclude(0, &a.Outcome)
 			} else {
-				shards.advance()
+				shards.Advance()
 			}
 		})
 	}
-	shards.start()
+	shards.Start()
 }

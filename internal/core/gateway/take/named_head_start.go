@@ -1,8 +1,10 @@
-package gateway
+package take
 
 import (
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
+	"github.com/shardline/shardline/internal/core/gateway/probes"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/threshold"
 )
@@ -18,15 +20,15 @@ var fewShards = threshold.Of(8, 1)
 // missed, they had no effect, and so any instant of this request will do.
 func (t *openTake) probeEarly() {
 	g := t.room
-	if t.Name == "" || !t.probes() || t.Cancel || t.OrWaiting || t.unwelcome != nil || t.hasProbedEarly || g.places.used > g.places.limit/4*3 {
+	if t.Name == "" || !t.IsProbe() || t.Cancel || t.OrWaiting || t.Unwelcome != nil || t.hasProbedEarly || g.Places.Used > g.Places.Limit/4*3 {
 		return
 	}
-	scope := scopeOf(&t.Request)
-	if p := g.pools[t.queryKey()]; t.knownSpan().Len() <= fewShards || p != nil && (p.expectsMatch() || len(p.stocked)+len(p.collection.near) > 0) {
+	scope := probes.ScopeOf(&t.Request)
+	if p := g.pools[t.QueryKey()]; t.KnownSpan().Len() <= fewShards || p != nil && (p.expectsMatch() || len(p.stocked)+len(p.collection.near) > 0) {
 		return
 	}
 	t.hasProbedEarly = true
-	g.prober.probeFor(&t.seat, scope, probeNone, func(outcome *command.Outcome) {
+	g.prober.Join(&t.seat, scope, probes.OnlyNone, func(outcome *command.Outcome) {
 		switch t.sawNone = outcome.Status == command.None; {
 		case t.pool == nil:
 		case t.sawNone:
@@ -41,21 +43,21 @@ func (t *openTake) probeEarly() {
 const shipmentGrace = 3 * time.Second
 
 // afterShipment calls giveUp, unless the request is a named move whose shipment is answered without stalling.
-func (r *Request) afterShipment(giveUp func()) {
-	last := len(r.calls) - 1
-	if r.Name == "" || !r.ships() || last < 0 || !r.calls[last].Waiting() {
+func afterShipment(r *kernel.Request, giveUp func()) {
+	last := len(r.Calls()) - 1
+	if r.Name == "" || !r.Ships() || last < 0 || !r.Calls()[last].Waiting() {
 		giveUp()
 		return
 	}
-	shipment, until := r.calls[last], r.gateway.env.Now()+shipmentGrace
+	shipment, until := r.Calls()[last], r.Gateway.Env.Now()+shipmentGrace
 	var look func()
 	look = func() {
 		switch {
 		case !shipment.Waiting():
-		case shipment.Stalled() || r.gateway.env.Now() >= until:
+		case shipment.Stalled() || r.Gateway.Env.Now() >= until:
 			giveUp()
 		default:
-			r.after(0, look)
+			r.Later(0, look)
 		}
 	}
 	look()

@@ -1,9 +1,10 @@
-package gateway
+package take
 
 import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -15,7 +16,7 @@ import (
 const (
 	offerWidening = 4
 	// The time-out of an offer is offerTimeoutFactor times what clients usually take, within these bounds.
-	leastOfferTimeout, mostOfferTimeout, offerTimeoutFactor = 100 * time.Millisecond, 2 * time.Second, 4
+	LeastOfferTimeout, mostOfferTimeout, offerTimeoutFactor = 100 * time.Millisecond, 2 * time.Second, 4
 )
 
 // acceptTime is how long clients take to accept an offer. It rises slowly and falls fast, so that a
@@ -28,15 +29,15 @@ func (a *acceptTime) observe(took time.Duration) {
 }
 
 func (a acceptTime) maxWait() time.Duration {
-	return min(max(offerTimeoutFactor*time.Duration(a), leastOfferTimeout), mostOfferTimeout)
+	return min(max(offerTimeoutFactor*time.Duration(a), LeastOfferTimeout), mostOfferTimeout)
 }
 
 // offerToTakers offers a reservation to the oldest takers of a pattern, or gives it up if there is none.
-func (g *takeRoom) offerToTakers(key queryKey, count int, shard uint32, token uint64) {
+func (g *Room) offerToTakers(key kernel.QueryKey, count int, shard uint32, token uint64) {
 	var takers []*openTake
 	for p := g.pools[key]; p != nil && p.takers.Len() > 0 && len(takers) < count; {
 		t := p.takers.Front().Value.(*openTake)
-		takers, t.offeredAt = append(takers, t), g.env.Now()
+		takers, t.offeredAt = append(takers, t), g.Env.Now()
 		t.offer(shard, token)
 		if t.state != offered { // A named take needs no answer from its client.
 			return
@@ -46,9 +47,9 @@ func (g *takeRoom) offerToTakers(key queryKey, count int, shard uint32, token ui
 		g.decline(wire.Attempt{Shard: shard, Reservation: token})
 		return
 	}
-	offeredAt := g.env.Now()
-	g.after(g.acceptTime.maxWait(), func() {
-		answered := func(t *openTake) bool { return t.ended || t.state != offered || t.offeredAt != offeredAt }
+	offeredAt := g.Env.Now()
+	g.Later(g.acceptTime.maxWait(), func() {
+		answered := func(t *openTake) bool { return t.Ended() || t.state != offered || t.offeredAt != offeredAt }
 		if !slices.ContainsFunc(takers, answered) {
 			g.offerToTakers(key, offerWidening*count, shard, token)
 		}
@@ -57,12 +58,12 @@ func (g *takeRoom) offerToTakers(key queryKey, count int, shard uint32, token ui
 
 // accept takes in a client's answer to its offer.
 func (t *openTake) accept(repeated *wire.Request) {
-	if repeated.Stamp > t.gateway.latestStamp() {
-		t.fail(errFarStamp)
+	if repeated.Stamp > t.Gateway.LatestStamp() {
+		t.Fail(kernel.ErrFarStamp)
 		return
 	}
 	if repeated.Attempt.Reservation != 0 {
-		t.room.acceptTime.observe(t.gateway.env.Now() - t.offeredAt)
+		t.room.acceptTime.observe(t.Gateway.Env.Now() - t.offeredAt)
 	}
 	t.Attempt, t.Stamp = repeated.Attempt, repeated.Stamp
 	t.commit(*repeated.Attempt)

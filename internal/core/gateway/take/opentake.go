@@ -1,11 +1,14 @@
-package gateway
+package take
 
 import (
 	"cmp"
 	"container/list"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
+	"github.com/shardline/shardline/internal/core/gateway/probes"
 	"github.com/shardline/shardline/internal/core/gateway/scout"
+	"github.com/shardline/shardline/internal/core/gateway/stock"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -54,8 +57,8 @@ const homePollEvery = 500 * time.Millisecond
 
 // openTake is an in, inp, claim, requeue or move whose pattern is open or whose bag is wide. For the exception, see offered.go.
 type openTake struct {
-	Request
-	room  *takeRoom
+	kernel.Request
+	room  *Room
 	state takeState
 	// attempt is the number of the last attempt, and next is the one that is offered.
 	attempt uint32
@@ -69,19 +72,19 @@ type openTake struct {
 	// While it is listening, it has a place in a pool, and perhaps a seat in a probe.
 	pool  *reservationPool
 	place *list.Element
-	seat  probeSeat
+	seat  probes.Seat
 	// reserving takes their place if it waits alone.
 	reserving *link.Call
 	// isDry says that its shard has no free match, and isOverdue that the take's patience is over.
 	isDry, isOverdue bool
-	// See named_head_start.go.
+	// hasProbedEarly is set once a named take has begun a probe beside its first call, and sawNone if that found no match.
 	hasProbedEarly, sawNone bool
 	// hasHeardWide is set if its bag is wide, which the gateway may have yet to learn.
 	hasHeardWide bool
 	// isInOtherArea is set while a take with OrWaiting looks for waiting matches. keepsArea stops its turns.
 	isInOtherArea, keepsArea bool
-	// stock is set for an unnamed claim. Any other take may have urgency, until it has looked there.
-	stock, urgency *stockTable
+	// stock is the table by which an unnamed claim chooses its shard. Any other take may have it as urgency, to try urgent tuples first.
+	stock, urgency *stock.Table
 	// askingUrgent is its Reserve at the shard that urgency has named.
 	askingUrgent *link.Call
 	// See second_copies.go.
@@ -89,25 +92,31 @@ type openTake struct {
 	offeredCopy *scout.Offer
 }
 
-func (t *openTake) start() {
-	t.Area = t.takenArea()
+var (
+	_ kernel.Offerer     = (*openTake)(nil)
+	_ kernel.OpenRequest = (*openTake)(nil)
+	_ kernel.Shipper     = (*openTake)(nil)
+)
+
+func (t *openTake) Start() {
+	t.Area = t.TakenArea()
 	t.startPatience()
 	if t.takesEitherArea() {
 		t.changeAreaAfter(firstAreaTurn)
 	}
 	if t.Op == wire.OpClaim {
-		t.stock = t.room.tables.stockTableFor(&t.Request)
+		t.stock = t.room.tables.TableFor(&t.Request)
 	}
 	if t.stock == nil {
-		t.urgency = t.room.tables.urgencyTableFor(&t.Request)
+		t.urgency = t.room.tables.UrgencyTableFor(&t.Request)
 	}
 	switch {
 	case t.Name != "":
-		t.callHome(readingHome, &command.Home{Request: t.namedIdentity()}, nil)
+		t.callHome(readingHome, &command.Home{Request: t.NamedIdentity()}, nil)
 		t.probeEarly()
 	case t.stock != nil && !t.Cancel && (t.Attempt == nil || t.Fresh):
 		t.startClaim()
-	case t.Attempt != nil && t.Fresh && !t.Cancel && t.urgency != nil && t.urgency.hasMoreUrgentThan(t.Attempt.Shard):
+	case t.Attempt != nil && t.Fresh && !t.Cancel && t.urgency != nil && t.urgency.HasMoreUrgentThan(t.Attempt.Shard):
 		t.attempt = t.Attempt.Number // See startClaim.
 		t.listen()
 	case t.Attempt != nil && t.OrWaiting: // Another gateway may have reserved in the other area.
@@ -119,21 +128,21 @@ func (t *openTake) start() {
 	}
 }
 
-// cancel ends a take that has no undecided attempt, or one that no shard knows. Any other ends when it would listen
+// OnCancel ends a take that has no undecided attempt, or one that no shard knows. Any other ends when it would listen
 // again, but a shipment may wait for another shard until then.
-func (t *openTake) cancel() {
+func (t *openTake) OnCancel() {
 	switch {
 	case t.state == listening || t.state == offered:
 		t.giveUp(command.Cancelled)
-	case t.state == undecided && t.isUnsent():
-		t.timeOut()
-	case t.state == undecided && t.ships():
-		t.afterShipment(t.closeShipment)
+	case t.state == undecided && t.IsUnsent():
+		t.TimeOut()
+	case t.state == undecided && t.Ships():
+		afterShipment(&t.Request, t.closeShipment)
 	}
 }
 
 func (t *openTake) closeShipment() {
-	t.withdrawCalls()
+	t.WithdrawCalls()
 	t.commit(wire.Attempt{Number: t.attempt, Shard: t.shard})
 }
 
@@ -149,39 +158,39 @@ func (t *openTake) giveUp(ending command.Status) {
 		t.stopListening()
 		t.callHome(casSent, &command.Advance{Request: t.lastAttempt(), Ending: ending}, nil)
 	case ending == command.Cancelled:
-		t.timeOut()
+		t.TimeOut()
 	default:
-		t.fail(t.unwelcome)
+		t.Fail(t.Unwelcome)
 	}
 }
 
-func (t *openTake) leave() {
+func (t *openTake) Leave() {
 	t.stopListening()
 	if t.state == offered {
 		t.room.decline(t.next)
 	}
 }
 
-func (t *openTake) needs(shards func(uint32) bool) bool {
-	return t.state == listening && t.knownSpan().Any(shards)
+func (t *openTake) Needs(shards func(uint32) bool) bool {
+	return t.state == listening && t.KnownSpan().Any(shards)
 }
 
 // startClaim makes a claim's first attempt without a reservation, if some shard has plenty. The
 // attempt that a fresh request names may be passed over. No other gateway has been asked to make
 // it, and none will be once the client has accepted an offer from this one.
 func (t *openTake) startClaim() {
-	tours := t.stock.claimTours()
+	tours := t.stock.ClaimTours()
 	if t.Attempt != nil {
-		if !tours && t.stock.isWorthTrying(t.Attempt.Shard) {
-			t.stock.spend(t.Attempt.Shard, t.Max)
+		if !tours && t.stock.IsWorthTrying(t.Attempt.Shard) {
+			t.stock.Spend(t.Attempt.Shard, t.Max)
 			t.commit(*t.Attempt)
 			return
 		}
 		t.attempt = t.Attempt.Number
 	}
-	if k := t.stock.chooseUrgent(t.claimant()); k != nil && !tours {
-		t.stock.spend(k.shard, t.Max)
-		t.offer(k.shard, 0)
+	if k := t.stock.ChooseUrgent(stock.ClaimantOf(&t.Request)); k != nil && !tours {
+		t.stock.Spend(k.Shard(), t.Max)
+		t.offer(k.Shard(), 0)
 	} else {
 		t.listen()
 	}
@@ -189,11 +198,11 @@ func (t *openTake) startClaim() {
 
 func (t *openTake) listen() {
 	t.state = listening
-	if t.Cancel || t.isOverdue && (!t.span.IsDirected() || t.passesOverPaused()) {
+	if t.Cancel || t.isOverdue && (!t.Span.IsDirected() || t.PassesOverPaused()) {
 		t.giveUp(command.Cancelled)
 		return
 	}
-	if t.unwelcome != nil {
+	if t.Unwelcome != nil {
 		t.giveUp(command.Refused)
 		return
 	}
@@ -221,25 +230,25 @@ func (t *openTake) triesUrgent() bool {
 	if t.urgency = nil; table == nil {
 		return false
 	}
-	k := table.moreUrgent(nil)
-	if k == nil || t.gateway.links.IsStuck(k.shard) {
+	k := table.MoreUrgent(nil)
+	if k == nil || t.Gateway.Links.IsStuck(k.Shard()) {
 		return false
 	}
-	table.spend(k.shard, t.Max)
-	var reserve command.Command = &command.Reserve{Query: t.query()}
-	if t.passesOverPaused() {
-		reserve = &command.ReserveJob{Query: t.query()}
+	table.Spend(k.Shard(), t.Max)
+	var reserve command.Command = &command.Reserve{Query: t.Query()}
+	if t.PassesOverPaused() {
+		reserve = &command.ReserveJob{Query: t.Query()}
 	}
 	// The shard must answer first, since an attempt on a dead one would keep the take from the others' matches.
-	asked := t.gateway.call(k.shard, reserve, func(a *command.Answer) {
+	asked := t.Gateway.Call(k.Shard(), reserve, func(a *command.Answer) {
 		if a.Outcome.Status == command.Done {
-			t.offer(k.shard, a.Token)
+			t.offer(k.Shard(), a.Token)
 		} else {
 			t.passOverUrgent()
 		}
 	})
 	t.askingUrgent = asked
-	t.after(urgentWait*t.gateway.cluster.View().TimeoutScale(), func() {
+	t.Later(UrgentWait*t.Gateway.Cluster.View().TimeoutScale(), func() {
 		if t.askingUrgent == asked {
 			t.passOverUrgent()
 		}
@@ -247,8 +256,8 @@ func (t *openTake) triesUrgent() bool {
 	return true
 }
 
-// urgentWait is how long a take waits for the shard with the most urgent matches.
-const urgentWait = time.Second
+// UrgentWait is how long a take waits for the shard with the most urgent matches.
+const UrgentWait = time.Second
 
 func (t *openTake) passOverUrgent() {
 	t.stopListening()
@@ -267,7 +276,7 @@ func (t *openTake) stopListening() {
 		t.room.stopReserving(t.askingUrgent)
 		t.askingUrgent = nil
 	}
-	t.seat.leave()
+	t.seat.Leave()
 	t.copySeat.Leave()
 }
 
@@ -288,10 +297,10 @@ func (t *openTake) offer(shard uint32, reservation uint64) {
 
 func (t *openTake) sendOffer(next wire.Attempt) {
 	t.state, t.next = offered, next
-	t.notify(&wire.Reply{Offer: &next})
+	t.Notify(&wire.Reply{Offer: &next})
 }
 
-func (t *openTake) accepts(repeated *wire.Request) bool {
+func (t *openTake) Accepts(repeated *wire.Request) bool {
 	isAccepted := t.state == offered && repeated.Attempt != nil && *repeated.Attempt == t.next
 	if isAccepted {
 		t.accept(repeated)
@@ -299,7 +308,7 @@ func (t *openTake) accepts(repeated *wire.Request) bool {
 	return isAccepted
 }
 
-func (*openTake) isOpenRequest() {}
+func (*openTake) IsOpenRequest() {}
 
 // foundNone is told by a probe that there was no match at some instant.
 func (t *openTake) foundNone() {
@@ -311,7 +320,7 @@ func (t *openTake) foundNone() {
 	case t.isOverdue:
 		t.giveUp(command.Cancelled)
 	case t.Name == "":
-		t.reply(&wire.Reply{})
+		t.Reply(&wire.Reply{})
 	default:
 		t.callHome(casSent, &command.Advance{Request: t.lastAttempt(), Ending: command.None}, nil)
 	}
@@ -320,7 +329,7 @@ func (t *openTake) foundNone() {
 // commit makes an attempt, or learns how it ended.
 func (t *openTake) commit(attempt wire.Attempt) {
 	t.state, t.attempt, t.shard = undecided, attempt.Number, attempt.Shard
-	take := t.takeCommand()
+	take := t.TakeCommand()
 	take.IfNone, take.Attempt, take.Token = command.Once, attempt.Number, attempt.Reservation
 	if t.Name != "" {
 		if take.Lease != nil {
@@ -328,16 +337,16 @@ func (t *openTake) commit(attempt wire.Attempt) {
 		}
 		take.Client = 0
 	}
-	asked := t.sendable(take)
+	asked := sendable(&t.Request, take)
 	if t.offeredCopy != nil {
 		asked = t.claimCopy(take)
 	}
 	switch {
-	case !t.Cancel || !t.ships() && !t.wasAnswered():
+	case !t.Cancel || !t.Ships() && !t.WasAnswered():
 		t.decide(attempt, asked)
-	case t.Name != "" && attempt.Reservation != 0 && !t.wasAnswered():
+	case t.Name != "" && attempt.Reservation != 0 && !t.WasAnswered():
 		t.decide(attempt, asked)
-		t.afterShipment(t.closeShipment)
+		afterShipment(&t.Request, t.closeShipment)
 	default:
 		t.decide(attempt, &command.Close{Request: take.Request, Ending: command.Missed})
 	}
@@ -346,25 +355,25 @@ func (t *openTake) commit(attempt wire.Attempt) {
 // decide asks the attempt's shard to make or close it. A refusal for lack of room leaves the attempt
 // open to other copies, so it is closed as missed before the take gives up.
 func (t *openTake) decide(attempt wire.Attempt, asked command.Command) {
-	t.callWrite(attempt.Shard, asked, func(a *command.Answer) {
+	t.CallWrite(attempt.Shard, asked, func(a *command.Answer) {
 		code := errcode.Code(a.Outcome.Code)
 		if (code == errcode.DiskFull || code == errcode.Overloaded) && asked.Kind() != command.KindClose && t.endsOtherCopies() {
-			t.unwelcome = errcode.New(code, "%s", a.Outcome.Message)
+			t.Unwelcome = errcode.New(code, "%s", a.Outcome.Message)
 			t.decide(attempt, &command.Close{Request: *command.RequestOf(asked), Ending: command.Missed})
 			return
 		}
 		if t.stock != nil {
-			t.stock.hear(attempt.Shard, a.Stock)
+			t.stock.Hear(attempt.Shard, a.Stock)
 		}
 		if a.Outcome.Status == command.Missed {
 			t.listen()
 			return
 		}
-		t.noteHaul(attempt.Shard, &a.Outcome)
+		t.NoteHaul(attempt.Shard, &a.Outcome)
 		t.noteYield(attempt.Shard, a.Outcome.Count, a.Stock)
-		reply := t.replyFor(attempt.Shard, &a.Outcome, &wire.Reply{})
+		reply := t.ReplyFor(attempt.Shard, &a.Outcome, &wire.Reply{})
 		reply.Hint = t.hint(attempt.Shard, a)
-		t.reply(reply)
+		t.Reply(reply)
 	})
 }
 
@@ -373,8 +382,8 @@ func (t *openTake) decide(attempt wire.Attempt, asked command.Command) {
 // that arrive meanwhile, while the other shards fill up.
 func (t *openTake) hint(shard uint32, a *command.Answer) *wire.Attempt {
 	if t.stock != nil {
-		if k := t.stock.after(t.claimant(), shard); k != nil {
-			return &wire.Attempt{Number: 1, Shard: k.shard}
+		if k := t.stock.After(stock.ClaimantOf(&t.Request), shard); k != nil {
+			return &wire.Attempt{Number: 1, Shard: k.Shard()}
 		}
 	}
 	filled := a.Outcome.Count >= uint64(t.Max) || len(a.Outcome.Tuples) >= limits.BatchBytes/2
@@ -386,7 +395,7 @@ func (t *openTake) hint(shard uint32, a *command.Answer) *wire.Attempt {
 
 // lastAttempt is what the home shard's compare-and-set expects.
 func (t *openTake) lastAttempt() command.Request {
-	r := t.identity()
+	r := t.Identity()
 	r.Attempt = t.attempt
 	return r
 }
@@ -394,9 +403,9 @@ func (t *openTake) lastAttempt() command.Request {
 // callHome reads or advances the name's record, and follows it wherever it then
 // points. wanted is the attempt that an Advance asks for.
 func (t *openTake) callHome(state takeState, c command.Command, wanted *wire.Attempt) {
-	t.withdrawCalls()
+	t.WithdrawCalls()
 	t.state = state
-	t.call(t.homeShard(), c, func(a *command.Answer) {
+	t.Call(t.HomeShard(), c, func(a *command.Answer) {
 		home := &a.Outcome
 		if wanted != nil && home.Status == command.Done && home.Attempt == wanted.Number && home.Shard == wanted.Shard {
 			t.commit(*wanted)
@@ -411,14 +420,14 @@ func (t *openTake) callHome(state takeState, c command.Command, wanted *wire.Att
 
 func (t *openTake) follow(home *command.Outcome) {
 	switch {
-	case home.Directed && t.span.IsDirected():
-		t.runAs(&directedTake{blocking: blocking{room: t.room}, isRecorded: true})
+	case home.Directed && t.Span.IsDirected():
+		t.RunAs(&directedTake{blocking: blocking{room: t.room}, isRecorded: true})
 	case home.Directed: // An open pattern has no attempt 0. The name was used for another request, or its home record is forgotten.
-		t.conclude(t.homeShard(), home)
+		t.Conclude(t.HomeShard(), home)
 	case home.Code == string(errcode.Overloaded): // The shard's words are about claims.
-		t.fail(cmp.Or[error](t.unwelcome, errCrowded))
+		t.Fail(cmp.Or[error](t.Unwelcome, kernel.ErrCrowded))
 	case home.Status != command.Done:
-		t.conclude(0, home)
+		t.Conclude(0, home)
 	case home.Attempt > t.attempt:
 		t.commit(wire.Attempt{Number: home.Attempt, Shard: home.Shard})
 	default:
@@ -428,11 +437,11 @@ func (t *openTake) follow(home *command.Outcome) {
 
 // pollHome watches the name's record for as long as the take listens after that attempt.
 func (t *openTake) pollHome(attempt uint32) {
-	t.after(homePollEvery, func() {
+	t.Later(homePollEvery, func() {
 		if t.state != listening || t.attempt != attempt {
 			return
 		}
-		t.call(t.homeShard(), &command.Home{Request: t.namedIdentity()}, func(a *command.Answer) {
+		t.Call(t.HomeShard(), &command.Home{Request: t.NamedIdentity()}, func(a *command.Answer) {
 			if a.Outcome.Status == command.Done && a.Outcome.Attempt <= attempt && !a.Outcome.Directed {
 				t.pollHome(attempt)
 				return
@@ -443,6 +452,6 @@ func (t *openTake) pollHome(attempt uint32) {
 	})
 }
 
-func (g *takeRoom) decline(offer wire.Attempt) {
-	g.links.Call(offer.Shard, &command.Decline{Token: offer.Reservation}, nil)
+func (g *Room) decline(offer wire.Attempt) {
+	g.Links.Call(offer.Shard, &command.Decline{Token: offer.Reservation}, nil)
 }

@@ -1,10 +1,13 @@
-package gateway
+package take
 
 import (
 	"container/list"
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
+	"github.com/shardline/shardline/internal/core/gateway/memory"
+	"github.com/shardline/shardline/internal/core/gateway/probes"
 	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -20,9 +23,9 @@ import (
 // one ask waiting however many takers there are, which is why one out wakes one.
 
 const (
-	// An ask that is unanswered after askTimeout no longer stands for a taker, so that
+	// An ask that is unanswered after AskTimeout no longer stands for a taker, so that
 	// a shard that is down holds nobody up.
-	askTimeout = 100 * time.Millisecond
+	AskTimeout = 100 * time.Millisecond
 	// A pool keeps what it knows of the shards between one taker and the next. The more shards
 	// it would have to ask again, the longer it waits.
 	poolLinger, poolLingerPerShard = time.Second, 20 * time.Millisecond
@@ -31,12 +34,12 @@ const (
 var maxWindow = threshold.Of(256, 2)
 
 type reservationPool struct {
-	room    *takeRoom
-	key     queryKey
+	room    *Room
+	key     kernel.QueryKey
 	reserve command.Command
 	span    *span.Follower
 	// It asks no shard while it waits for a place. hasMatched is set by the first match since it got one.
-	place      place
+	place      memory.Place
 	hasMatched bool
 	// isPopular is set once it has had a worker, or two takers at once.
 	isPopular bool
@@ -79,21 +82,21 @@ type ask struct {
 	fresh, parked bool
 }
 
-func (g *takeRoom) poolFor(t *openTake) *reservationPool {
-	key := t.queryKey()
-	key.isForJobs = t.passesOverPaused()
+func (g *Room) poolFor(t *openTake) *reservationPool {
+	key := t.QueryKey()
+	key.IsForJobs = t.PassesOverPaused()
 	p := g.pools[key]
 	if p != nil {
 		return p
 	}
-	p = &reservationPool{room: g, key: key, reserve: &command.Reserve{Query: key.query()}, sources: map[uint32]*source{}}
-	if key.isForJobs {
-		p.reserve = &command.ReserveJob{Query: key.query()}
+	p = &reservationPool{room: g, key: key, reserve: &command.Reserve{Query: key.Query()}, sources: map[uint32]*source{}}
+	if key.IsForJobs {
+		p.reserve = &command.ReserveJob{Query: key.Query()}
 	}
 	g.pools[key] = p
-	p.span = g.spans.Follow(t.knownSpan(), p.spanChanged)
-	p.place = g.places.newPlace(p, fannedBytes(p.span.Len(), len(key.pattern)))
-	if g.places.enter(&p.place, g.env.Now()) {
+	p.span = g.Spans.Follow(t.KnownSpan(), p.spanChanged)
+	p.place = g.Places.NewPlace(p, memory.FannedBytes(p.span.Len(), len(key.Pattern)))
+	if g.Places.Enter(&p.place, g.Env.Now()) {
 		p.startExploring()
 	}
 	return p
@@ -101,8 +104,8 @@ func (g *takeRoom) poolFor(t *openTake) *reservationPool {
 
 // spanChanged has the pool explore the shards that are new, and forget those that have gone.
 func (p *reservationPool) spanChanged(before span.Span) {
-	p.room.places.resize(&p.place, fannedBytes(p.span.Len(), len(p.key.pattern)))
-	if !p.room.places.holds(&p.place) {
+	p.room.Places.Resize(&p.place, memory.FannedBytes(p.span.Len(), len(p.key.Pattern)))
+	if !p.room.Places.Holds(&p.place) {
 		return
 	}
 	for _, shard := range before.Without(p.span.Span) {
@@ -116,7 +119,7 @@ func (p *reservationPool) spanChanged(before span.Span) {
 		if place = place.Next(); !p.span.Has(a.source.shard) {
 			p.age(a)
 			p.asks.Remove(a.place)
-			p.room.links.Withdraw(a.call, nil)
+			p.room.Links.Withdraw(a.call, nil)
 		}
 	}
 	p.leaveToExplore(slices.DeleteFunc(slices.Clone(p.span.Shards()), func(shard uint32) bool { return p.sources[shard] != nil }))
@@ -124,7 +127,7 @@ func (p *reservationPool) spanChanged(before span.Span) {
 	p.keepTicking()
 }
 
-func (p *reservationPool) resume() {
+func (p *reservationPool) Resume() {
 	if p.takers.Len() == 0 {
 		p.close()
 		return
@@ -133,7 +136,7 @@ func (p *reservationPool) resume() {
 	p.pump()
 }
 
-func (p *reservationPool) suspend() {
+func (p *reservationPool) Suspend() {
 	if p.takers.Len() == 0 {
 		p.close()
 		return
@@ -142,18 +145,18 @@ func (p *reservationPool) suspend() {
 	p.asks.Init()
 	p.fresh, p.stocked, p.sources, p.hasMatched = 0, nil, map[uint32]*source{}, false
 	p.collection, p.unexplored = collection{active: p.collection.active}, unexplored{}
-	p.room.places.requeue(&p.place)
+	p.room.Places.Requeue(&p.place)
 }
 
-func (p *reservationPool) tenancy() tenancy {
-	t := tenancy{idle: p.takers.Len() == 0, popular: p.isPopular, restless: p.hasMatched}
-	if t.idle || !p.room.places.hasQueue() {
+func (p *reservationPool) Tenancy() memory.Tenancy {
+	t := memory.Tenancy{Idle: p.takers.Len() == 0, Popular: p.isPopular, Restless: p.hasMatched}
+	if t.Idle || !p.room.Places.HasQueue() {
 		return t
 	}
-	t.dry = len(p.sources) == p.span.Len()
+	t.Dry = len(p.sources) == p.span.Len()
 	for _, s := range p.sources {
 		if s.parked == 0 {
-			t.dry, t.restless = false, t.restless || p.room.links.IsStuck(s.shard)
+			t.Dry, t.Restless = false, t.Restless || p.room.Links.IsStuck(s.shard)
 		}
 	}
 	return t
@@ -164,9 +167,9 @@ func (p *reservationPool) join(t *openTake) {
 	p.collection.active = p.collection.active || t.collects()
 	if !p.isPopular && (t.Op == wire.OpClaim || p.takers.Len() > 1) {
 		p.isPopular = true
-		p.room.places.hurry(&p.place)
+		p.room.Places.Hurry(&p.place)
 	}
-	if t.probes() || t.isOverdue {
+	if t.IsProbe() || t.isOverdue {
 		p.addProber(t)
 	}
 	p.pump()
@@ -181,8 +184,8 @@ func (p *reservationPool) addProber(t *openTake) {
 func (p *reservationPool) leave(t *openTake) {
 	p.takers.Remove(t.place)
 	t.pool, t.place = nil, nil
-	p.usedAt = p.room.env.Now()
-	if p.takers.Len() == 0 && !p.closed && !p.room.places.holds(&p.place) {
+	p.usedAt = p.room.Env.Now()
+	if p.takers.Len() == 0 && !p.closed && !p.room.Places.Holds(&p.place) {
 		p.close()
 	}
 	p.keepTicking()
@@ -221,9 +224,9 @@ func (p *reservationPool) nextStocked() *source {
 func (p *reservationPool) stock(s *source) {
 	switch c := &p.collection; {
 	case s.isStocked:
-	case c.active && p.room.links.Leads(s.shard):
+	case c.active && p.room.Links.Leads(s.shard):
 		c.near = append(c.near, s)
-	case p.room.env.Now() < s.restUntil:
+	case p.room.Env.Now() < s.restUntil:
 		c.resting = append(c.resting, s)
 	default:
 		p.stocked = append(p.stocked, s)
@@ -242,11 +245,11 @@ func (p *reservationPool) unstock(s *source) {
 }
 
 func (p *reservationPool) ask(s *source) {
-	a := &ask{source: s, sentAt: p.room.env.Now(), fresh: true}
+	a := &ask{source: s, sentAt: p.room.Env.Now(), fresh: true}
 	s.pending++
 	p.fresh++
 	a.place = p.asks.PushBack(a)
-	a.call = p.room.links.Call(s.shard, p.reserve, func(answer *command.Answer) { p.answered(a, answer) })
+	a.call = p.room.Links.Call(s.shard, p.reserve, func(answer *command.Answer) { p.answered(a, answer) })
 	p.keepTicking()
 }
 
@@ -289,7 +292,7 @@ func (p *reservationPool) answered(a *ask, answer *command.Answer) {
 	default:
 		p.close()
 		for p.takers.Len() > 0 {
-			p.takers.Front().Value.(*openTake).conclude(s.shard, &answer.Outcome)
+			p.takers.Front().Value.(*openTake).Conclude(s.shard, &answer.Outcome)
 		}
 		return
 	}
@@ -305,10 +308,10 @@ func (p *reservationPool) startProbes() {
 	probers := p.probers
 	p.probers = nil
 	for _, t := range probers {
-		if t.pool != p || t.seat.isTaken() {
+		if t.pool != p || t.seat.IsTaken() {
 			continue
 		}
-		p.room.prober.probeFor(&t.seat, scopeOf(&t.Request), probeNone, func(outcome *command.Outcome) {
+		p.room.prober.Join(&t.seat, probes.ScopeOf(&t.Request), probes.OnlyNone, func(outcome *command.Outcome) {
 			switch outcome.Status {
 			case command.None:
 				t.foundNone()
@@ -317,9 +320,9 @@ func (p *reservationPool) startProbes() {
 				// nor wait behind thousands, so it takes the next offer.
 				p.takers.MoveToFront(t.place)
 				p.hurryIfPassedOver(t)
-				t.after(0, func() { p.addProber(t) })
+				t.Later(0, func() { p.addProber(t) })
 			default:
-				t.conclude(0, outcome)
+				t.Conclude(0, outcome)
 			}
 		})
 	}
@@ -331,17 +334,17 @@ const passedOverAfter = 200 * time.Millisecond
 // hurryIfPassedOver is for a prober that has seen a match. While other gateways' takers get a steady trickle of tuples,
 // one is always on its way to them, so there is never "none". And at each shard, the pool's turn comes only after all theirs.
 func (p *reservationPool) hurryIfPassedOver(t *openTake) {
-	g, now := p.room, p.room.env.Now()
+	g, now := p.room, p.room.Env.Now()
 	if t.sawMatchAt == 0 {
 		t.sawMatchAt = now
 	}
-	if now-t.sawMatchAt < passedOverAfter || p.hurriedAt > t.sawMatchAt || p.key.isForJobs {
+	if now-t.sawMatchAt < passedOverAfter || p.hurriedAt > t.sawMatchAt || p.key.IsForJobs {
 		return
 	}
 	p.hurriedAt = now
 	for _, shard := range p.span.Shards() {
-		if s := p.sources[shard]; s != nil && s.parked > 0 && !g.links.IsStuck(shard) {
-			g.call(shard, &command.Hurry{Query: p.key.query()}, nil)
+		if s := p.sources[shard]; s != nil && s.parked > 0 && !g.Links.IsStuck(shard) {
+			g.Call(shard, &command.Hurry{Query: p.key.Query()}, nil)
 		}
 	}
 }
@@ -349,16 +352,16 @@ func (p *reservationPool) hurryIfPassedOver(t *openTake) {
 func (p *reservationPool) keepTicking() {
 	if !p.ticking && !p.closed {
 		p.ticking = true
-		p.room.after(0, p.tick)
+		p.room.Later(0, p.tick)
 	}
 }
 
 // tick runs until the pool has only to wait for the shards, or has closed.
 func (p *reservationPool) tick() {
 	p.ticking = false
-	now := p.room.env.Now()
+	now := p.room.Env.Now()
 	for place := p.asks.Front(); place != nil && p.fresh > 0; place = place.Next() {
-		if a := place.Value.(*ask); a.fresh && now-a.sentAt >= askTimeout {
+		if a := place.Value.(*ask); a.fresh && now-a.sentAt >= AskTimeout {
 			p.age(a)
 			a.source.window = 1
 			p.unexplored.misses++
@@ -382,21 +385,21 @@ func (p *reservationPool) tick() {
 // have matches, since in a new pool the nearest shard would answer first at every tour.
 func (p *reservationPool) awaitsTour() bool {
 	key := p.key
-	key.isForJobs = false
-	return p.room.tables.hasWorkers(key)
+	key.IsForJobs = false
+	return p.room.tables.HasWorkers(key)
 }
 
 func (p *reservationPool) close() {
 	p.closed = true
 	p.span.Stop()
 	delete(p.room.pools, p.key)
-	p.room.places.leave(&p.place)
+	p.room.Places.Leave(&p.place)
 	p.withdrawAsks()
 }
 
 func (p *reservationPool) withdrawAsks() {
 	for place := p.asks.Front(); place != nil; place = place.Next() {
-		p.room.links.Withdraw(place.Value.(*ask).call, nil)
+		p.room.Links.Withdraw(place.Value.(*ask).call, nil)
 	}
 }
 
@@ -404,7 +407,7 @@ func (p *reservationPool) withdrawAsks() {
 // another shard may have a job for the pool's takers.
 func (p *reservationPool) tellIfStarved(sparing uint32) {
 	if p.takers.Len() > 0 && p.isDry() {
-		p.room.links.Call(sparing, &command.Starved{Query: p.key.query()}, nil)
+		p.room.Links.Call(sparing, &command.Starved{Query: p.key.Query()}, nil)
 	}
 }
 
@@ -412,6 +415,6 @@ func (p *reservationPool) tellIfStarved(sparing uint32) {
 func (p *reservationPool) isDry() bool {
 	return !p.span.Any(func(shard uint32) bool {
 		s := p.sources[shard]
-		return (s == nil || s.parked == 0) && !p.room.links.IsStuck(shard)
+		return (s == nil || s.parked == 0) && !p.room.Links.IsStuck(shard)
 	})
 }

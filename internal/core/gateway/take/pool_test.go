@@ -1,20 +1,22 @@
-package gateway
+package take
 
 import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/gatewaytest"
+	"github.com/shardline/shardline/internal/core/gateway/routing"
 	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 func TestAFarShardRestsOnlyWhileOthersEmptyItAndTheNearOneYields(t *testing.T) {
-	node, g := newFakeNode(3)
+	node, g := gatewaytest.NewFakeNode(3)
 	anyInt, _ := tuple.Append(nil, tuple.Int)
-	collector := &openTake{room: newTakeRoom(g, nil, nil, struct{ hostFinder }{})}
-	collector.Request.Request, collector.route, collector.gateway = &wire.Request{Op: wire.OpInp, Max: 100}, &route{span: span.Of(tuple.MustParsePattern(anyInt), &tuple.Placement{Shards: 3})}, g
+	collector := &openTake{room: New(g, nil, nil, struct{ hostFinder }{})}
+	collector.Request.Request, collector.Route, collector.Gateway = &wire.Request{Op: wire.OpInp, Max: 100}, &routing.Route{Span: span.Of(tuple.MustParsePattern(anyInt), &tuple.Placement{Shards: 3})}, g
 	p := collector.room.poolFor(collector)
 	p.collection.active = true
 	tended, untended := p.sources[1], p.sources[2]

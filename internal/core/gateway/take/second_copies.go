@@ -1,4 +1,4 @@
-package gateway
+package take
 
 import (
 	"github.com/shardline/shardline/internal/core/gateway/scout"
@@ -12,10 +12,10 @@ import (
 
 // hostFinder says where clients run.
 type hostFinder interface {
-	// hostOf is for a client that is connected here.
-	hostOf(client uint64) string
-	// findHosts calls done with the hosts of those clients that some node knows.
-	findHosts(clients []uint64, done func(map[uint64]string))
+	// HostOf is for a client that is connected here.
+	HostOf(client uint64) string
+	// FindHosts calls done with the hosts of those clients that some node knows.
+	FindHosts(clients []uint64, done func(map[uint64]string))
 }
 
 // copyTaker is an openTake as its scout sees it.
@@ -27,8 +27,8 @@ func (t *openTake) seekCopy() {
 		t.offeredCopy.Missed()
 		t.offeredCopy = nil
 	}
-	if t.Op == wire.OpClaim && t.Name == "" && t.lease().SecondCopies {
-		t.room.scouts.Join(&t.copySeat, t.Space, t.text, copyTaker{t})
+	if t.Op == wire.OpClaim && t.Name == "" && t.LeaseTerms().SecondCopies {
+		t.room.scouts.Join(&t.copySeat, t.Space, t.Text, copyTaker{t})
 	}
 }
 
@@ -37,12 +37,12 @@ func (t *openTake) claimCopy(take *command.Take) command.Command {
 	return &command.ClaimCopy{Request: take.Request, Holder: t.offeredCopy.Holder, Replaces: t.offeredCopy.Copy, Lease: *take.Lease}
 }
 
-func (t copyTaker) Shards() []uint32 { return t.knownSpan().Shards() }
+func (t copyTaker) Shards() []uint32 { return t.KnownSpan().Shards() }
 
 func (t copyTaker) IsIdle() bool { return t.isDry || t.pool != nil && t.pool.isDry() }
 
 func (t copyTaker) Worker() scout.Worker {
-	return scout.Worker{ID: t.client.id, Host: t.room.hosts.hostOf(t.client.id), HasFinished: t.client.HasFinished()}
+	return scout.Worker{ID: t.Client.ID(), Host: t.room.hosts.HostOf(t.Client.ID()), HasFinished: t.Client.HasFinished()}
 }
 
 func (t copyTaker) OfferCopy(o *scout.Offer) {

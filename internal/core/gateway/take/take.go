@@ -1,6 +1,7 @@
-package gateway
+package take
 
 import (
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -9,36 +10,36 @@ import (
 
 // blocking is a write that may wait for a match on its pattern's one shard.
 type blocking struct {
-	Request
-	room *takeRoom
+	kernel.Request
+	room *Room
 }
 
 func (o *blocking) send(c command.Command) {
 	if o.Cancel {
-		o.cancel()
+		o.OnCancel()
 	} else {
-		o.callWrite(o.span.Home(), c, o.answered)
+		o.CallWrite(o.Span.Home(), c, o.answered)
 	}
 }
 
-// cancel is logged, unless no shard can have the command. If that is nearly done, its own answer may spare the entry.
-func (o *blocking) cancel() {
+// OnCancel is logged, unless no shard can have the command. If that is nearly done, its own answer may spare the entry.
+func (o *blocking) OnCancel() {
 	switch {
-	case o.isUnsent():
-		o.timeOut()
-	case len(o.calls) > 0 && o.calls[0].NearlyDone():
-		o.after(0, o.cancel)
+	case o.IsUnsent():
+		o.TimeOut()
+	case len(o.Calls()) > 0 && o.Calls()[0].NearlyDone():
+		o.Later(0, o.OnCancel)
 	default:
-		o.afterShipment(func() {
-			o.withdrawCalls()
-			o.callWrite(o.span.Home(), &command.Close{Request: o.identity(), Ending: command.Cancelled}, o.answered)
+		afterShipment(&o.Request, func() {
+			o.WithdrawCalls()
+			o.CallWrite(o.Span.Home(), &command.Close{Request: o.Identity(), Ending: command.Cancelled}, o.answered)
 		})
 	}
 }
 
 func (o *blocking) answered(a *command.Answer) {
 	if a.Outcome.Status == command.Wide {
-		if u, isUpdate := o.operation.(*update); isUpdate {
+		if u, isUpdate := o.Operation().(*update); isUpdate {
 			u.awaitMatch()
 		} else {
 			o.runAsOpenTake()
@@ -46,13 +47,13 @@ func (o *blocking) answered(a *command.Answer) {
 		return
 	}
 	if a.Outcome.Code == string(errcode.Overloaded) && (o.Op == wire.OpIn || o.Op == wire.OpUpdate) { // The shard's words are about claims.
-		o.fail(errCrowded)
+		o.Fail(kernel.ErrCrowded)
 		return
 	}
 	if o.Op == wire.OpIn || o.Op == wire.OpInp || o.Op == wire.OpUpdate {
-		o.noteHaul(o.span.Home(), &a.Outcome)
+		o.NoteHaul(o.Span.Home(), &a.Outcome)
 	}
-	o.conclude(o.span.Home(), &a.Outcome)
+	o.Conclude(o.Span.Home(), &a.Outcome)
 }
 
 // directedTake is an in, inp, claim, requeue or move on one shard. If its bag is wide, it is attempt 0 of an openTake.
@@ -64,23 +65,28 @@ type directedTake struct {
 	isRecorded bool
 }
 
-func (o *directedTake) start() {
-	if !o.isRecorded && o.passesOverHome() {
+var (
+	_ kernel.HomeWrite = (*directedTake)(nil)
+	_ kernel.Shipper   = (*directedTake)(nil)
+)
+
+func (o *directedTake) Start() {
+	if !o.isRecorded && o.PassesOverHome() {
 		o.runAsOpenTake()
 		return
 	}
 	o.startPatience()
-	o.send(o.sendable(o.takeCommand()))
+	o.send(sendable(&o.Request, o.TakeCommand()))
 }
 
 // runAsOpenTake is for a directed take whose bag is wide. It keeps what is left of its patience.
 func (o *blocking) runAsOpenTake() {
 	if o.PatienceMillis > 0 {
-		o.PatienceMillis -= uint32(min((o.gateway.env.Now() - o.began).Milliseconds(), int64(o.PatienceMillis)-1))
+		o.PatienceMillis -= uint32(min((o.Gateway.Env.Now() - o.Began()).Milliseconds(), int64(o.PatienceMillis)-1))
 	}
-	o.runAs(&openTake{room: o.room, hasHeardWide: true})
+	o.RunAs(&openTake{room: o.room, hasHeardWide: true})
 }
 
-func (o *directedTake) isClosable() bool { return o.isRecorded || !o.passesOverHome() }
+func (o *directedTake) IsClosable() bool { return o.isRecorded || !o.PassesOverHome() }
 
-func (o *directedTake) recordsAtHome() bool { return !o.isWide() }
+func (o *directedTake) RecordsAtHome() bool { return !o.IsWide() }

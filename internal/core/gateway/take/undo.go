@@ -1,6 +1,7 @@
-package gateway
+package take
 
 import (
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -10,12 +11,12 @@ import (
 
 // undo has a shard store again what its slot's previous request took. See machine/undo.go.
 type undo struct {
-	Request
-	room    *takeRoom
+	kernel.Request
+	room    *Room
 	decided bool
 }
 
-func (o *undo) check(*preparer) error {
+func (o *undo) Validate(*kernel.Preparer) error {
 	if o.Name != "" && wire.DrainOf(o.Name) == "" {
 		return errcode.New(errcode.Invalid, "a named take cannot be undone; repeat it to get its tuples")
 	}
@@ -27,29 +28,29 @@ func (o *undo) shard() (shard uint32, ok bool) {
 	if o.Attempt != nil {
 		return o.Attempt.Shard, true
 	}
-	return o.span.Home(), o.span.IsDirected()
+	return o.Span.Home(), o.Span.IsDirected()
 }
 
-func (o *undo) command(g *Gateway, client uint64) *command.Undo {
-	stamp := min(o.Stamp, g.latestStamp()) // an undo is never refused, and a lower stamp cannot make it run twice
+func (o *undo) command(g *kernel.Gateway, client uint64) *command.Undo {
+	stamp := min(o.Stamp, g.LatestStamp()) // an undo is never refused, and a lower stamp cannot make it run twice
 	return &command.Undo{Request: command.Request{Space: o.Space, Client: client, Slot: o.Slot, Seq: o.Seq, Stamp: stamp}, Kept: o.Kept}
 }
 
-func (o *undo) start() {
+func (o *undo) Start() {
 	if o.Name != "" {
 		o.decided = true
-		o.runAs(new(acknowledge))
+		o.RunAs(new(acknowledge))
 		return
 	}
 	shard, ok := o.shard()
 	if !ok {
 		o.decided = true
-		o.reply(&wire.Reply{})
+		o.Reply(&wire.Reply{})
 		return
 	}
-	o.call(shard, o.command(o.gateway, o.client.id), func(a *command.Answer) {
+	o.Call(shard, o.command(o.Gateway, o.Client.ID()), func(a *command.Answer) {
 		o.decided = true
-		o.conclude(shard, &a.Outcome)
+		o.Conclude(shard, &a.Outcome)
 	})
 }
 
@@ -59,26 +60,26 @@ const mostAdoptedUndos = 1 << 16
 // adoptedUndos are the calls of those undos.
 type adoptedUndos map[command.Request]*link.Call
 
-// leave carries the undo on without its client, which may have exited during an outage.
-func (o *undo) leave() {
-	g, c := o.room, o.command(o.gateway, o.client.id)
+// Leave carries the undo on without its client, which may have exited during an outage.
+func (o *undo) Leave() {
+	g, c := o.room, o.command(o.Gateway, o.Client.ID())
 	shard, ok := o.shard()
 	if !ok || o.decided || g.undos[c.Request] != nil || len(g.undos) >= mostAdoptedUndos {
 		return
 	}
-	g.undos[c.Request] = g.call(shard, c, func(*command.Answer) { delete(g.undos, c.Request) })
+	g.undos[c.Request] = g.Call(shard, c, func(*command.Answer) { delete(g.undos, c.Request) })
 }
 
 // recovery is a take whose name comes from package undoid. It makes that undo, and then runs as any named take.
 type recovery struct {
-	Request
+	kernel.Request
 	owner   uint64
 	earlier *undo
-	take    *Request
+	take    *kernel.Request
 }
 
-// withRecovery returns a prepared request as it is, unless it is a take that must undo another first.
-func (p *preparer) withRecovery(r *Request) (*Request, error) {
+// WithRecovery returns a prepared request as it is, unless it is a take that must undo another first.
+func WithRecovery(p *kernel.Preparer, r *kernel.Request) (*kernel.Request, error) {
 	if r.Op != wire.OpIn && r.Op != wire.OpInp || !undoid.Is(r.Name) {
 		return r, nil
 	}
@@ -86,28 +87,28 @@ func (p *preparer) withRecovery(r *Request) (*Request, error) {
 	if err != nil {
 		return nil, err
 	}
-	earlier, err := p.prepare(request, r.placement)
+	earlier, err := p.Prepare(request, r.Placement)
 	if err != nil {
 		return nil, err
 	}
-	return bind(&recovery{owner: owner, earlier: earlier.operation.(*undo), take: r}, r.Request), nil
+	return kernel.Bind(&recovery{owner: owner, earlier: earlier.Operation().(*undo), take: r}, r.Request), nil
 }
 
-func (o *recovery) start() {
+func (o *recovery) Start() {
 	shard, ok := o.earlier.shard()
 	if !ok {
 		o.runTake()
 		return
 	}
-	o.call(shard, o.earlier.command(o.gateway, o.owner), func(a *command.Answer) {
+	o.Call(shard, o.earlier.command(o.Gateway, o.owner), func(a *command.Answer) {
 		if a.Outcome.Status == command.Done {
 			o.runTake()
 		} else {
-			o.conclude(shard, &a.Outcome)
+			o.Conclude(shard, &a.Outcome)
 		}
 	})
 }
 
 func (o *recovery) runTake() {
-	o.handOver(o.take)
+	o.HandOver(o.take)
 }

@@ -1,37 +1,38 @@
-package gateway
+package values
 
 import (
 	"slices"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 )
 
 // stateRead gets a piece of a saved state. Only the claim's shard knows where that is, so a client can read no other job's.
-type stateRead struct{ readOnly }
+type stateRead struct{ kernel.ReadOnly }
 
-func (o *stateRead) check(*preparer) error {
+func (o *stateRead) Validate(*kernel.Preparer) error {
 	if o.Value == nil {
 		return errcode.New(errcode.Invalid, "the request names no save")
 	}
-	return o.checkClaim()
+	return o.CheckClaim()
 }
 
-func (o *stateRead) start() {
-	o.call(o.Claim.Shard, &command.GetState{Space: o.Space, Claim: o.Claim.Secret, Number: o.Value.Serial}, func(a *command.Answer) {
+func (o *stateRead) Start() {
+	o.Call(o.Claim.Shard, &command.GetState{Space: o.Space, Claim: o.Claim.Secret, Number: o.Value.Serial}, func(a *command.Answer) {
 		var state command.OwnedValue
 		if len(a.Body) == 0 {
-			o.conclude(o.Claim.Shard, &a.Outcome)
+			o.Conclude(o.Claim.Shard, &a.Outcome)
 		} else if _, err := state.UnmarshalMsg(a.Body); err != nil {
-			o.fail(err)
+			o.Fail(err)
 		} else {
 			state.Value.Hash, state.Value.Piece = slices.Clone(state.Value.Hash), o.Value.Piece
-			o.inTurn(valuePiece, func() { o.getPiece(&state) })
+			o.InTurn(kernel.ValuePiece, func() { o.getPiece(&state) })
 		}
 	})
 }
 
 func (o *stateRead) getPiece(state *command.OwnedValue) {
-	shard := command.IDOf(&state.Value).ShardOf(state.Value.Piece, o.placement.Shards)
-	o.call(shard, &command.GetPiece{Space: state.Space, Value: state.Value}, func(a *command.Answer) { o.conclude(shard, &a.Outcome) })
+	shard := command.IDOf(&state.Value).ShardOf(state.Value.Piece, o.Placement.Shards)
+	o.Call(shard, &command.GetPiece{Space: state.Space, Value: state.Value}, func(a *command.Answer) { o.Conclude(shard, &a.Outcome) })
 }

@@ -1,8 +1,10 @@
-package gateway
+// Package values serves the requests on large values.
+package values
 
 import (
 	"crypto/sha256"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -11,20 +13,20 @@ import (
 
 // valueRequest is any request on large values. All but a listing are one call to one shard.
 type valueRequest struct {
-	Request
+	kernel.Request
 	shard   uint32
 	command command.Command
 }
 
-// valueOperation returns the operation of a request on large values, or for a job's saved state.
-func valueOperation(op wire.Op) operation {
+// OperationFor returns the operation of a request on large values, or for a job's saved state.
+func OperationFor(op wire.Op) kernel.Operation {
 	if op == wire.OpGetState {
 		return new(stateRead)
 	}
 	return new(valueRequest)
 }
 
-func (o *valueRequest) check(*preparer) error {
+func (o *valueRequest) Validate(*kernel.Preparer) error {
 	v := o.Value
 	if v == nil {
 		v = new(wire.Value)
@@ -32,11 +34,11 @@ func (o *valueRequest) check(*preparer) error {
 	switch needsValue := o.Op != wire.OpBeginPut && o.Op != wire.OpValues && (o.Op != wire.OpDeleteValue || o.ForClaim == nil); {
 	case o.Name != "":
 		return errcode.New(errcode.Invalid, "a request on values cannot have a request ID")
-	case o.ForClaim != nil && o.ForClaim.Shard >= o.placement.Shards:
-		return errNoSuchClaim
+	case o.ForClaim != nil && o.ForClaim.Shard >= o.Placement.Shards:
+		return kernel.ErrNoSuchClaim
 	case o.AsState && (!o.Op.Writes() || o.ForClaim == nil || o.Value == nil && o.Op == wire.OpDeleteValue):
 		return errcode.New(errcode.Invalid, "only the requests of a claim's put can be for a state")
-	case needsValue && o.Value == nil, v.Shard >= o.placement.Shards, len(v.Hash) > sha256.Size:
+	case needsValue && o.Value == nil, v.Shard >= o.Placement.Shards, len(v.Hash) > sha256.Size:
 		return errcode.New(errcode.Invalid, "the request names no value of this cluster")
 	case len(o.Body) > limits.PieceBytes:
 		return errcode.New(errcode.TooLarge, "a piece of %d bytes is over the limit of %d", len(o.Body), limits.PieceBytes)
@@ -70,11 +72,11 @@ func (o *valueRequest) address(v *wire.Value) {
 	case o.Op == wire.OpPutPiece && v.Piece == 0:
 		o.command = &command.TouchPut{Space: o.storedIn(), Serial: v.Serial}
 	case o.Op == wire.OpPutPiece:
-		o.shard, o.command = id.ShardOf(v.Piece, o.placement.Shards), &command.PutPiece{ID: id, Piece: v.Piece, ForJob: forJob, Data: o.Body}
+		o.shard, o.command = id.ShardOf(v.Piece, o.Placement.Shards), &command.PutPiece{ID: id, Piece: v.Piece, ForJob: forJob, Data: o.Body}
 	case o.Op == wire.OpSealPut:
 		o.command = &command.SealPut{Value: *v, ForJob: forJob}
 	case o.Op == wire.OpGetPiece:
-		o.shard, o.command = id.ShardOf(v.Piece, o.placement.Shards), &command.GetPiece{Space: o.Space, Value: *v, OnlyChecks: o.Check}
+		o.shard, o.command = id.ShardOf(v.Piece, o.Placement.Shards), &command.GetPiece{Space: o.Space, Value: *v, OnlyChecks: o.Check}
 	case o.Op == wire.OpValues:
 		o.command = &command.ListValues{Space: o.Space, From: v.Serial + 1}
 	case o.Value == nil:
@@ -84,54 +86,54 @@ func (o *valueRequest) address(v *wire.Value) {
 	}
 }
 
-func (o *valueRequest) start() {
+func (o *valueRequest) Start() {
 	if o.Op == wire.OpBeginPut && o.ForClaim == nil { // Every copy of the request must go to the same shard.
-		o.shard = o.placement.Hash(wire.Append(nil, &command.Request{Client: o.client.id, Slot: o.Slot, Seq: o.Seq}))
+		o.shard = o.Placement.Hash(wire.Append(nil, &command.Request{Client: o.Client.ID(), Slot: o.Slot, Seq: o.Seq}))
 	}
 	switch request := command.RequestOf(o.command); {
 	case o.Op == wire.OpGetPiece && !o.Check && o.Value.Size > limits.UncachedBytes:
-		o.inTurn(valuePiece, o.send)
+		o.InTurn(kernel.ValuePiece, o.send)
 	case o.Op == wire.OpValues:
-		o.inTurn(search, o.send)
+		o.InTurn(kernel.Search, o.send)
 	case request == nil:
 		o.send()
-	case o.hasNoRoomFor(o.shard):
-		o.standBy(o.shard, &command.Standby{})
+	case o.HasNoRoomFor(o.shard):
+		o.StandBy(o.shard, &command.Standby{})
 	default:
-		*request = o.identity()
+		*request = o.Identity()
 		request.Space = o.storedIn()
 		o.send()
 	}
 }
 
-func (o *valueRequest) cancel() {
+func (o *valueRequest) OnCancel() {
 	if !o.Op.Writes() {
-		o.timeOut()
+		o.TimeOut()
 	}
 }
 
-func (o *valueRequest) send() { o.call(o.shard, o.command, o.answered) }
+func (o *valueRequest) send() { o.Call(o.shard, o.command, o.answered) }
 
 func (o *valueRequest) answered(a *command.Answer) {
 	switch {
 	case a.Outcome.Code == string(errcode.DiskFull) && o.Op == wire.OpPutPiece && o.isForResults():
 		refusal := a.Outcome
 		waits := &command.PutWaits{Space: o.Space, Serial: o.Value.Serial, Piece: o.Value.Piece}
-		o.call(o.Value.Shard, waits, func(*command.Answer) { o.conclude(o.shard, &refusal) })
+		o.Call(o.Value.Shard, waits, func(*command.Answer) { o.Conclude(o.shard, &refusal) })
 	case a.Outcome.Status != command.Done:
-		o.conclude(o.shard, &a.Outcome)
+		o.Conclude(o.shard, &a.Outcome)
 	case o.Op == wire.OpBeginPut:
-		o.reply(&wire.Reply{Values: []wire.Value{{Shard: o.shard, Serial: a.Outcome.Count}}})
+		o.Reply(&wire.Reply{Values: []wire.Value{{Shard: o.shard, Serial: a.Outcome.Count}}})
 	case o.Op == wire.OpValues:
 		o.listed(a.Body)
 	default:
-		o.conclude(o.shard, &a.Outcome)
+		o.Conclude(o.shard, &a.Outcome)
 	}
 }
 
 // listed replies with a shard's page, or goes on to the next shard if that is empty.
 func (o *valueRequest) listed(records []byte) {
-	if len(records) == 0 && o.shard+1 < o.placement.Shards {
+	if len(records) == 0 && o.shard+1 < o.Placement.Shards {
 		o.shard, o.command = o.shard+1, &command.ListValues{Space: o.Space}
 		o.send()
 		return
@@ -141,10 +143,10 @@ func (o *valueRequest) listed(records []byte) {
 		var v wire.Value
 		var err error
 		if records, err = v.UnmarshalMsg(records); err != nil {
-			o.fail(err)
+			o.Fail(err)
 			return
 		}
 		page.Values = append(page.Values, v)
 	}
-	o.reply(&page)
+	o.Reply(&page)
 }

@@ -1,9 +1,11 @@
-package gateway
+package watch
 
 import (
 	"container/list"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
+	"github.com/shardline/shardline/internal/core/gateway/memory"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 )
@@ -11,12 +13,12 @@ import (
 // A pull is one Follow call and then its answer. It outlasts the request that made it, so a watch costs a shard
 // nothing while other shards have the matches. All readers with the same position share it.
 
-// pullLinger is how long a pull stays without a reader.
-const pullLinger = 2 * time.Second
+// PullLinger is how long a pull stays without a reader.
+const PullLinger = 2 * time.Second
 
-// Pulls may fill 1/pullShare of the core's memory. Those without a reader go when half of that is full.
+// Pulls may fill 1/PullShare of the core's memory. Those without a reader go when half of that is full.
 // A client that reads no more than an equal part of that share may go on until they fill it twice.
-const pullShare = 16
+const PullShare = 16
 
 type pulls struct {
 	byKey map[pullKey]*pull
@@ -24,7 +26,7 @@ type pulls struct {
 	idle  list.List
 	bytes int
 	// clients has the size of the calls that each client's watches read.
-	clients map[*Client]int
+	clients map[*kernel.Client]int
 	// due are the watches that have news.
 	due []*watch
 }
@@ -49,9 +51,9 @@ type pull struct {
 }
 
 // joinPull adds a reader to the pull with this key, and reports whether that is new. It returns nil if there is no room for it.
-func (g *watchRoom) joinPull(key pullKey, reader *watch) (p *pull, place *list.Element, isNew bool) {
+func (g *Room) joinPull(key pullKey, reader *watch) (p *pull, place *list.Element, isNew bool) {
 	if p = g.pulls.byKey[key]; p == nil {
-		if g.trimPulls(); !g.hasRoomForPull(reader.client) {
+		if g.trimPulls(); !g.hasRoomForPull(reader.Client) {
 			return nil, nil, false
 		}
 		p, isNew = g.startPull(key, reader.Pattern), true
@@ -60,20 +62,20 @@ func (g *watchRoom) joinPull(key pullKey, reader *watch) (p *pull, place *list.E
 		g.pulls.idle.Remove(p.idlePlace)
 		p.idlePlace = nil
 	}
-	g.pulls.clients[reader.client] += key.callBytes()
+	g.pulls.clients[reader.Client] += key.callBytes()
 	return p, p.readers.PushBack(reader), isNew
 }
 
-func (g *watchRoom) hasRoomForPull(c *Client) bool {
-	s, share := &g.pulls, g.memory/pullShare
+func (g *Room) hasRoomForPull(c *kernel.Client) bool {
+	s, share := &g.pulls, g.Memory/PullShare
 	return s.bytes <= share || s.bytes <= 2*share && s.clients[c]*max(len(s.clients), 2) <= share
 }
 
-func (k *pullKey) callBytes() int { return fannedBytes(1, len(k.pattern)+len(k.position)) }
+func (k *pullKey) callBytes() int { return memory.FannedBytes(1, len(k.pattern)+len(k.position)) }
 
-func (g *watchRoom) startPull(key pullKey, pattern []byte) *pull {
+func (g *Room) startPull(key pullKey, pattern []byte) *pull {
 	if g.pulls.byKey == nil {
-		g.pulls.byKey, g.pulls.clients = map[pullKey]*pull{}, map[*Client]int{}
+		g.pulls.byKey, g.pulls.clients = map[pullKey]*pull{}, map[*kernel.Client]int{}
 	}
 	p := &pull{pullKey: key}
 	g.pulls.byKey[key] = p
@@ -85,7 +87,7 @@ func (g *watchRoom) startPull(key pullKey, pattern []byte) *pull {
 	if key.numbers != 0 {
 		asked = &command.FollowNumbers{Follow: *follow, Numbers: key.numbers}
 	}
-	p.call = g.call(key.shard, asked, func(a *command.Answer) {
+	p.call = g.Call(key.shard, asked, func(a *command.Answer) {
 		if p.outcome = a.Outcome; a.Outcome.Status == command.Done {
 			p.followed = a.Shown.Followed
 			g.pulls.weigh(p, p.weight+len(p.outcome.Tuples)+len(p.followed.Runs))
@@ -101,22 +103,22 @@ func (g *watchRoom) startPull(key pullKey, pattern []byte) *pull {
 
 func (s *pulls) weigh(p *pull, weight int) { s.bytes, p.weight = s.bytes+weight-p.weight, weight }
 
-func (g *watchRoom) leavePull(p *pull, place *list.Element) {
-	client := p.readers.Remove(place).(*watch).client
+func (g *Room) leavePull(p *pull, place *list.Element) {
+	client := p.readers.Remove(place).(*watch).Client
 	if g.pulls.clients[client] -= p.callBytes(); g.pulls.clients[client] == 0 {
 		delete(g.pulls.clients, client)
 	}
 	switch {
 	case p.readers.Len() > 0:
 	case g.pulls.byKey[p.pullKey] == p:
-		p.idlePlace, p.idleSince = g.pulls.idle.PushBack(p), g.env.Now()
+		p.idlePlace, p.idleSince = g.pulls.idle.PushBack(p), g.Env.Now()
 	default:
 		g.retirePull(p)
 	}
 }
 
 // retirePull lets no further reader join a pull, and ends it unless it has some.
-func (g *watchRoom) retirePull(p *pull) {
+func (g *Room) retirePull(p *pull) {
 	if g.pulls.byKey[p.pullKey] == p {
 		delete(g.pulls.byKey, p.pullKey)
 	}
@@ -126,27 +128,27 @@ func (g *watchRoom) retirePull(p *pull) {
 	if p.idlePlace != nil {
 		g.pulls.idle.Remove(p.idlePlace)
 	}
-	g.links.Withdraw(p.call, nil)
+	g.Links.Withdraw(p.call, nil)
 	g.pulls.weigh(p, 0)
 }
 
-func (g *watchRoom) trimPulls() {
+func (g *Room) trimPulls() {
 	for s := &g.pulls; s.idle.Len() > 0; {
 		oldest := s.idle.Front().Value.(*pull)
-		if s.bytes <= g.memory/pullShare/2 && g.env.Now()-oldest.idleSince < pullLinger {
+		if s.bytes <= g.Memory/PullShare/2 && g.Env.Now()-oldest.idleSince < PullLinger {
 			return
 		}
 		g.retirePull(oldest)
 	}
 }
 
-// flushWatches lets one reply have all the answers of a turn.
-func (g *watchRoom) flushWatches() {
+// Flush lets one reply have all the answers of a turn.
+func (g *Room) Flush() {
 	for len(g.pulls.due) > 0 {
 		due := g.pulls.due
 		g.pulls.due = nil
 		for _, o := range due {
-			if o.isDue = false; !o.ended {
+			if o.isDue = false; !o.Ended() {
 				o.advance()
 			}
 		}

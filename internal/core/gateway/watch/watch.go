@@ -1,4 +1,5 @@
-package gateway
+// Package watch serves watches. Readers at the same position share their calls.
+package watch
 
 import (
 	"cmp"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/gateway/watchcursor"
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -17,25 +19,26 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// watchRoom has the watches of one gateway.
-type watchRoom struct {
-	*Gateway
+// Room has the watches of one gateway.
+type Room struct {
+	*kernel.Gateway
 	pulls pulls
 }
 
-func newWatchRoom(g *Gateway) *watchRoom { return &watchRoom{Gateway: g} }
+// New returns the room of one gateway.
+func New(g *kernel.Gateway) *Room { return &Room{Gateway: g} }
 
-// operationFor returns the operation of a watch.
-func (g *watchRoom) operationFor() operation { return &watch{room: g} }
+// OperationFor returns the operation of a watch.
+func (g *Room) OperationFor() kernel.Operation { return &watch{room: g} }
 
 // Bytes is the memory of the watches' calls and answers.
-func (g *watchRoom) Bytes() int { return g.pulls.bytes }
+func (g *Room) Bytes() int { return g.pulls.bytes }
 
 // watch waits for one page of the matches that its cursor has not seen. It has a pull on each shard of the pattern's
 // span, and on each other shard where the cursor has seen something, since the span may be stale. models/watch.pml checks this.
 type watch struct {
-	readOnly
-	room *watchRoom
+	kernel.ReadOnly
+	room *Room
 	// parts are in rising order of shard.
 	parts    []*watchPart
 	follower *span.Follower
@@ -64,11 +67,11 @@ const (
 var errLongCursor = errcode.New(errcode.TooLarge,
 	"the watch's cursor is over the limit of %d bytes; begin the pattern with a value", limits.WatchCursorBytes)
 
-func (o *watch) check(*preparer) error {
+func (o *watch) Validate(*kernel.Preparer) error {
 	if o.Area != wire.Waiting {
 		return errcode.New(errcode.Invalid, "only waiting tuples can be watched")
 	}
-	if o.Numbers&^o.pattern.NumberWildcards() != 0 {
+	if o.Numbers&^o.Parsed.NumberWildcards() != 0 {
 		return errcode.New(errcode.Invalid, "numbers may name only wildcards for an int or a float, after the first field")
 	}
 	if len(o.Cursor) == 0 {
@@ -77,7 +80,7 @@ func (o *watch) check(*preparer) error {
 	if len(o.Cursor) > 2*limits.WatchCursorBytes { // It may have a page.
 		return errLongCursor
 	}
-	cursor, ok := watchcursor.Read(o.Cursor, o.placement.Shards)
+	cursor, ok := watchcursor.Read(o.Cursor, o.Placement.Shards)
 	switch {
 	case !ok || cursor.Pattern != xxhash.Sum64(o.Pattern):
 		return command.ErrWatchCursor
@@ -90,22 +93,22 @@ func (o *watch) check(*preparer) error {
 	return nil
 }
 
-func (o *watch) start() {
+func (o *watch) Start() {
 	g := o.room
-	o.reportAt = g.env.Now() + longestPage
-	o.follower = g.spans.Follow(o.watchedSpan(), func(span.Span) { o.markDue() })
+	o.reportAt = g.Env.Now() + kernel.LongestPage
+	o.follower = g.Spans.Follow(o.watchedSpan(), func(span.Span) { o.markDue() })
 	o.markDue()
 }
 
 func (o *watch) watchedSpan() span.Span {
 	if o.Numbers == 0 {
-		return o.span
+		return o.Span
 	}
-	open := tuple.MustParsePattern(o.pattern.Opened(o.Numbers))
-	if o.placement.SplitsNumbers {
-		return span.Of(open, &o.placement)
+	open := tuple.MustParsePattern(o.Parsed.Opened(o.Numbers))
+	if o.Placement.SplitsNumbers {
+		return span.Of(open, &o.Placement)
 	}
-	return o.span.Covering(open)
+	return o.Span.Covering(open)
 }
 
 func (o *watch) markDue() {
@@ -114,7 +117,7 @@ func (o *watch) markDue() {
 	}
 }
 
-func (o *watch) leave() {
+func (o *watch) Leave() {
 	for _, part := range o.parts {
 		o.release(part)
 	}
@@ -130,7 +133,7 @@ func (o *watch) release(part *watchPart) {
 	}
 }
 
-func (o *watch) needs(shards func(uint32) bool) bool {
+func (o *watch) Needs(shards func(uint32) bool) bool {
 	return slices.ContainsFunc(o.parts, func(part *watchPart) bool { return shards(part.Shard) })
 }
 
@@ -146,13 +149,13 @@ type watchPage struct {
 func (o *watch) advance() {
 	o.followSpan()
 	var page watchPage
-	first := int(o.gateway.env.Random() % uint64(len(o.parts)))
-	for i := 0; i < len(o.parts) && !o.ended; i++ {
+	first := int(o.Gateway.Env.Random() % uint64(len(o.parts)))
+	for i := 0; i < len(o.parts) && !o.Ended(); i++ {
 		if part := o.parts[(first+i)%len(o.parts)]; !part.isGreeting {
 			o.collect(part, &page)
 		}
 	}
-	if page.count > 0 || o.hasProgressed && o.gateway.env.Now() >= o.reportAt {
+	if page.count > 0 || o.hasProgressed && o.Gateway.Env.Now() >= o.reportAt {
 		o.send(&page)
 	}
 }
@@ -181,9 +184,9 @@ func (o *watch) followSpan() {
 // After a change of leader, it also has the shard check that the part's instant is in its past.
 func (o *watch) greet(part *watchPart) {
 	part.isGreeting = true
-	o.call(part.Shard, &command.Follow{Query: command.Query{Space: o.Space}, At: part.At}, func(a *command.Answer) {
+	o.Call(part.Shard, &command.Follow{Query: command.Query{Space: o.Space}, At: part.At}, func(a *command.Answer) {
 		if a.Outcome.Status != command.Done {
-			o.conclude(part.Shard, &a.Outcome)
+			o.Conclude(part.Shard, &a.Outcome)
 			return
 		}
 		if part.Position == nil {
@@ -207,12 +210,12 @@ func (o *watch) collect(part *watchPart, page *watchPage) {
 		case p.outcome.Status == command.Undecided:
 			return
 		case p.outcome.Status == command.Refused:
-			o.conclude(part.Shard, &p.outcome)
+			o.Conclude(part.Shard, &p.outcome)
 			return
 		case p.followed == nil:
 			o.greet(part)
 		case isStale && part.isOwn:
-			o.fail(command.ErrOtherHistory)
+			o.Fail(command.ErrOtherHistory)
 			return
 		case isStale:
 			o.room.retirePull(p)
@@ -230,9 +233,9 @@ func (o *watch) collect(part *watchPart, page *watchPage) {
 // joins gives a part its pull, or ends the request.
 func (o *watch) joins(part *watchPart) bool {
 	bytes := uint32(min(max(pulledBytes/len(o.parts), leastPulledBytes), limits.BatchBytes))
-	key := pullKey{space: o.Space, tenure: part.At.Tenure, shard: part.Shard, max: o.most(), bytes: bytes, pattern: o.text, position: string(part.Position), numbers: o.Numbers}
+	key := pullKey{space: o.Space, tenure: part.At.Tenure, shard: part.Shard, max: o.most(), bytes: bytes, pattern: o.Text, position: string(part.Position), numbers: o.Numbers}
 	if part.pull, part.place, part.isOwn = o.room.joinPull(key, o); part.pull == nil {
-		o.fail(errCrowded)
+		o.Fail(kernel.ErrCrowded)
 	}
 	return part.pull != nil
 }
@@ -256,11 +259,11 @@ func (o *watch) send(page *watchPage) {
 	reply := &wire.Reply{Count: page.count, Cursor: watchcursor.Seal(&cursor), Body: watchcursor.Seal(&page.parts)}
 	switch {
 	case len(reply.Cursor) > limits.WatchCursorBytes:
-		reply = errorReply(errLongCursor)
+		reply = kernel.ErrorReply(errLongCursor)
 	case len(page.batches) == 1: // Its readers share one copy.
 		reply.Tuples = page.batches[0]
 	default:
 		reply.Tuples = slices.Concat(page.batches...)
 	}
-	o.reply(reply)
+	o.Reply(reply)
 }

@@ -20,7 +20,7 @@ import (
 const remindEvery = 5 * time.Second
 
 // tellEvery is how often a waiting probe's gateway is told of the shipments that have lasted as long. Their sources may be
-// unable to deliver, so it tries that itself (gateway/carriers.go).
+// unable to deliver, so it tries that itself (gateway/carry/carriers.go).
 const tellEvery = 500 * time.Millisecond
 
 // telling is a notice to one gateway of one source.

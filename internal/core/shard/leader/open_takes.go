@@ -2,7 +2,7 @@ package leader
 
 import "github.com/shardline/shardline/internal/core/shard/command"
 
-// These are a leader's steps in an open take, which gateway/opentake.go describes.
+// These are a leader's steps in an open take, which gateway/take/opentake.go describes.
 
 func (l *leader) serveReserve(c *call) {
 	c.Ticket.Await(c)

@@ -12,7 +12,7 @@ import (
 
 // A sender is stalled while its shard is down, full or out of this node's reach. The finishes that wait
 // for it must hold up nothing else, so their gateways are told. Those then stop counting them as on their
-// way here (link/stalls.go), and try to deliver the messages themselves (gateway/carriers.go).
+// way here (link/stalls.go), and try to deliver the messages themselves (gateway/carry/carriers.go).
 //
 // Nothing else then limits the outbox, which every replica keeps in memory. So past a share of that, a
 // Settle for a stalled sender is not logged. It stands by without its effects, and is sent again later.

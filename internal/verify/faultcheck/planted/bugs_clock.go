@@ -6,7 +6,7 @@ const afterAWrongCalendar = "TestATakeOutlivesRestartsAfterOneNodeHasStartedWith
 var clockBugs = []Bug{
 	{
 		Name:  "stamp-judged-before-a-leader-is-heard",
-		edits: []edit{{gatewayDir + "client.go", "r.checkClock()", "r.fail(errFarStamp)"}},
+		edits: []edit{{gatewayDir + "kernel/client.go", "r.checkClock()", "r.Fail(ErrFarStamp)"}},
 		test:  goTest{scenarios, afterAWrongCalendar, "one restart has ended a take"},
 	},
 	{

@@ -9,7 +9,7 @@ var inputBugs = []Bug{
 	},
 	{
 		Name:  "outcome-fits-any-request",
-		edits: []edit{{gatewayDir + "replies.go", "case outcome.Status != command.Done:\n\t\treturn true", "case true:\n\t\treturn true"}},
+		edits: []edit{{gatewayDir + "kernel/replies.go", "case outcome.Status != command.Done:\n\t\treturn true", "case true:\n\t\treturn true"}},
 		test:  goTest{simulation, "FuzzFrames", "out of range"},
 	},
 }

@@ -79,7 +79,7 @@ var libraryBugs = []Bug{
 	},
 	{
 		Name:  "loss-before-a-report-is-not-told",
-		edits: []edit{{"internal/core/gateway/reports.go", "s.noteAnswered(report)\n\t\t\ts.dropEnded(a)", "s.noteAnswered(report)"}},
+		edits: []edit{{"internal/core/gateway/leases/reports.go", "s.noteAnswered(report)\n\t\t\ts.dropEnded(a)", "s.noteAnswered(report)"}},
 		test:  goTest{"./internal/verify/sim", "TestLostRunsAreStopped", "runs were not told of their losses"},
 	},
 	{

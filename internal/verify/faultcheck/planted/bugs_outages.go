@@ -7,9 +7,9 @@ const (
 
 var (
 	blindTours = []edit{
-		{gatewayDir + "tours.go", "t.turn++\n", "t.turn++\nt.hasAnswered = true\n"},
-		{gatewayDir + "tours.go", "s.passEmptyShards()\n", ""},
-		{gatewayDir + "tours.go", "ok && s.room.links.Silence(shard) < stockLife", "ok"},
+		{gatewayDir + "stock/tours.go", "t.turn++\n", "t.turn++\nt.hasAnswered = true\n"},
+		{gatewayDir + "stock/tours.go", "s.passEmptyShards()\n", ""},
+		{gatewayDir + "stock/tours.go", "ok && s.room.Links.Silence(shard) < stockLife", "ok"},
 	}
 	untoldStalls = []edit{{"internal/core/shard/leader/stalls.go", "case lasted >= longStall:", "case true:\ncase lasted >= longStall:"}}
 )

@@ -19,7 +19,7 @@ var rangeBugs = []Bug{
 	},
 	{
 		Name:  "top-stops-at-the-first-shard",
-		edits: []edit{{"internal/core/gateway/top.go", "\to.shards.advance()\n", "if o.bests[0].Bytes() > 0 {\no.sendBest()\n}\no.shards.advance()\n"}},
+		edits: []edit{{"internal/core/gateway/query/top.go", "\to.shards.Advance()\n", "if o.bests[0].Bytes() > 0 {\no.sendBest()\n}\no.shards.Advance()\n"}},
 		test:  goTest{"./internal/verify/sim", "TestSimulation", "left out"},
 	},
 	{

@@ -11,22 +11,22 @@ var staleInTheSimulation = goTest{"./internal/verify/sim", "TestSimulation", "go
 var readBugs = []Bug{
 	{
 		Name:  "copy-outlives-its-version",
-		edits: []edit{{gatewayDir + "reads.go", "case r.copy.version == r.lookup.bag.version:", "case true:"}},
+		edits: []edit{{gatewayDir + "reads/reads.go", "case r.copy.version == r.lookup.bag.version:", "case true:"}},
 		test:  staleInTheSimulation,
 	},
 	{
 		Name:  "claim-reads-an-unchecked-copy",
-		edits: []edit{{gatewayDir + "reads.go", " && l.bag.confirmedAfter >= turn:", ":"}},
+		edits: []edit{{gatewayDir + "reads/reads.go", " && l.bag.confirmedAfter >= turn:", ":"}},
 		test:  staleInTheSimulation,
 	},
 	{
 		Name:  "read-passes-its-own-finish",
-		edits: []edit{{gatewayDir + "notice.go", "return l.Shard == shard", "return false"}},
+		edits: []edit{{gatewayDir + "reads/notice.go", "return l.Shard == shard", "return false"}},
 		test:  goTest{gatewayPackage, "TestAnEarlyCheckDoesNotServeAReadThatItMayPrecede", "the reply came too early"},
 	},
 	{
 		Name:  "former-notice-believed",
-		edits: []edit{{gatewayDir + "notice.go", "!a.Noticed || ", ""}},
+		edits: []edit{{gatewayDir + "reads/notice.go", "!a.Noticed || ", ""}},
 		test:  goTest{gatewayPackage, "TestAnEarlyCheckDoesNotServeAReadThatItMayPrecede", "the reply came too early"},
 	},
 	{
@@ -41,7 +41,7 @@ var readBugs = []Bug{
 	},
 	{
 		Name:  "early-notice-covers-its-own-shard",
-		edits: []edit{{gatewayDir + "notice.go", "return shard != n.shard", "return true"}},
+		edits: []edit{{gatewayDir + "reads/notice.go", "return shard != n.shard", "return true"}},
 		test:  goTest{gatewayPackage, "TestANoticeBeforeTheCommitServesNoReadOfItsOwnShard", "the reply came too early"},
 	},
 	{
@@ -61,32 +61,32 @@ var readBugs = []Bug{
 	},
 	{
 		Name:  "slow-read-holds-up-its-claim",
-		edits: []edit{{gatewayDir + "claimreads.go", "optional: true", "optional: false"}},
+		edits: []edit{{gatewayDir + "reads/claimreads.go", "optional: true", "optional: false"}},
 		test:  goTest{gatewayPackage, "TestAClaimIsHeldWhileItsReadIsSlowAndThenComesWithoutIt", "a reply is due"},
 	},
 	{
 		Name:  "precheck-passes-another-update",
-		edits: []edit{{gatewayDir + "precheck.go", "!isLoneKeepBest(&g.effects[at]) {\n\t\t\treturn", "!isLoneKeepBest(&g.effects[at]) {\ncontinue"}},
+		edits: []edit{{gatewayDir + "finish/precheck.go", "!isLoneKeepBest(&g.effects[at]) {\n\t\t\treturn", "!isLoneKeepBest(&g.effects[at]) {\ncontinue"}},
 		test:  goTest{gatewayPackage, "TestThePrecheckLeavesOutOnlyLeadingLosers", "the wrong keep-bests were sent"},
 	},
 	{
 		Name:  "refusal-names-another-group",
-		edits: []edit{{gatewayDir + "settle.go", "wire.Refusal{Index: o.groups[i].index,", "wire.Refusal{Index: uint32(i),"}},
+		edits: []edit{{gatewayDir + "finish/settle.go", "wire.Refusal{Index: o.groups[i].index,", "wire.Refusal{Index: uint32(i),"}},
 		test:  goTest{"./internal/verify/sim", "TestSimulation", "of a settle was answered with"},
 	},
 	{
 		Name:  "merged-finishes-share-an-outcome",
-		edits: []edit{{gatewayDir + "merge.go", "outcome := a.OutcomeOf(i);", "outcome := a.OutcomeOf(0 * i);"}},
+		edits: []edit{{gatewayDir + "finish/merge.go", "outcome := a.OutcomeOf(i);", "outcome := a.OutcomeOf(0 * i);"}},
 		test:  goTest{gatewayPackage, "TestATurnsFinishesShareACommandIfTheirResultsShareAShard", "claim_lost"},
 	},
 	{
 		Name:  "finish-waits-for-an-unneeded-shard",
-		edits: []edit{{gatewayDir + "merge.go", "k.destinations[i] = shard + 1", "_ = i"}},
+		edits: []edit{{gatewayDir + "finish/merge.go", "k.destinations[i] = shard + 1", "_ = i"}},
 		test:  goTest{gatewayPackage, "TestATurnsFinishesShareACommandIfTheirResultsShareAShard", "the wrong finishes were merged"},
 	},
 	{
 		Name:  "dead-worker-stays-in-a-merged-command",
-		edits: []edit{{gatewayDir + "settle.go", "o.command.breakUp()", ""}},
+		edits: []edit{{gatewayDir + "finish/settle.go", "o.command.breakUp()", ""}},
 		test:  goTest{gatewayPackage, "TestAWorkerThatDiesInAMergedCommandLosesItsNextJob", "no call was made"},
 	},
 }

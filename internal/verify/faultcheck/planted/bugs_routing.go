@@ -4,17 +4,17 @@ package planted
 var routingBugs = []Bug{
 	{
 		Name:  "any-copy-passes-over-the-home",
-		edits: []edit{{gatewayDir + "wide.go", `r.Name != "" || r.isFirstCopy ||`, "true ||"}},
+		edits: []edit{{gatewayDir + "kernel/wide.go", `r.Name != "" || r.isFirstCopy ||`, "true ||"}},
 		test:  goTest{gatewayPackage, "TestOnlyATakeThatCannotHaveRunOnTheNarrowBagPassesOverItsHome", "attempt 0"},
 	},
 	{
 		Name:  "narrow-gateway-ignores-the-attempt",
-		edits: []edit{{gatewayDir + "offered.go", "waitsByOffer(r) || r.Attempt != nil", "waitsByOffer(r) || false"}},
+		edits: []edit{{gatewayDir + "take/offered.go", "waitsByOffer(r) || r.Attempt != nil", "waitsByOffer(r) || false"}},
 		test:  goTest{gatewayPackage, "TestAGatewayThatTakesABagForNarrowStillMakesARequestsAttempt", "the attempt was ignored"},
 	},
 	{
 		Name:  "attempts-entered-on-the-names-shard",
-		edits: []edit{{gatewayDir + "operation.go", "if r.span.IsDirected() {", "if false {"}},
+		edits: []edit{{gatewayDir + "kernel/operation.go", "if r.Span.IsDirected() {", "if false {"}},
 		test:  goTest{gatewayPackage, "TestANamedTakeEntersItsAttemptsOnItsBagsHome", "the record is elsewhere"},
 	},
 	{
@@ -39,12 +39,12 @@ var routingBugs = []Bug{
 	},
 	{
 		Name:  "walk-never-confirms-the-span",
-		edits: []edit{{gatewayDir + "walk.go", "if w.isConfirmed {", "if true {"}},
+		edits: []edit{{gatewayDir + "kernel/walk.go", "if w.isConfirmed {", "if true {"}},
 		test:  goTest{gatewayPackage, "TestAWalkVisitsEachPartOnceWhileTheSpanChanges", "Not equal"},
 	},
 	{
 		Name:  "arrivals-from-the-cached-span",
-		edits: []edit{{gatewayDir + "move_ends.go", "t.confirmSpan(0, nil, func() { t.askAboutArrivals(t.knownSpan()) })", "t.askAboutArrivals(t.knownSpan())"}},
+		edits: []edit{{gatewayDir + "take/move_ends.go", "t.ConfirmSpan(0, nil, func() { askAboutArrivals(&t.Request, t.KnownSpan()) })", "askAboutArrivals(&t.Request, t.KnownSpan())"}},
 		test:  goTest{gatewayPackage, "TestAMoveAwaitsArrivalsFromTheWholeSpan", "elements differ"},
 	},
 }

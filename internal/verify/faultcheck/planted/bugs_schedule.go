@@ -84,7 +84,7 @@ var scheduleBugs = []Bug{
 	},
 	{
 		Name:  "polling-worker-wants-no-job",
-		edits: []edit{{gatewayDir + "replies.go", "r.noteVainPoll(reply)", ""}},
+		edits: []edit{{gatewayDir + "kernel/replies.go", "r.noteVainPoll(reply)", ""}},
 		test:  goTest{"./internal/verify/sim", "TestAPollingWorkerGetsASilentWorkersJob", "a worker that polls"},
 	},
 	{
@@ -109,7 +109,7 @@ var scheduleBugs = []Bug{
 	},
 	{
 		Name:  "workers-stay-while-urgent-jobs-wait",
-		edits: []edit{{"internal/core/gateway/choice.go", "if !s.anyAbove(least) {", "if true {"}},
+		edits: []edit{{"internal/core/gateway/stock/choice.go", "if !s.AnyAbove(least) {", "if true {"}},
 		test:  goTest{"./internal/verify/sim", "TestUrgentJobsReachAWorkerOnAnotherShard", "urgent jobs waited"},
 	},
 }

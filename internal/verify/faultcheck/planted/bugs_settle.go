@@ -70,12 +70,12 @@ var batchBugs = []Bug{
 	},
 	{
 		Name:  "batch-loses-its-best-score",
-		edits: []edit{{gatewayDir + "precheck.go", "command.Replaces(c.update(), holder)", "command.Replaces(o.candidates[0].update(), holder)"}},
+		edits: []edit{{gatewayDir + "finish/precheck.go", "command.Replaces(c.update(), holder)", "command.Replaces(o.candidates[0].update(), holder)"}},
 		flags: append([]string{"--small-thresholds"}, aheadOnly...), breaks: repeated,
 	},
 	{
 		Name:  "next-job-misses-its-own-finish",
-		edits: []edit{{gatewayDir + "notice.go", "return l.Shard == shard", "return false"}},
+		edits: []edit{{gatewayDir + "reads/notice.go", "return l.Shard == shard", "return false"}},
 		flags: aheadOnly, breaks: []verdict.Promise{verdict.Linearizable},
 	},
 }

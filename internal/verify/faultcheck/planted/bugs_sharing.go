@@ -15,7 +15,7 @@ var sharingBugs = []Bug{
 	},
 	{
 		Name:  "pause-is-answered-before-the-shards-have-it",
-		edits: []edit{{"internal/core/gateway/pause.go", "o.logPauses(space.ID, func() { o.replyJSON(space) })", "o.replyJSON(space)"}},
+		edits: []edit{{"internal/core/gateway/manage/pause.go", "o.logPauses(space.ID, func() { o.ReplyJSON(space) })", "o.ReplyJSON(space)"}},
 		test:  pauseSimulation,
 	},
 	{

@@ -31,7 +31,7 @@ var shortcutBugs = []Bug{
 	},
 	{
 		Name:  "new-leader-is-not-told-the-claims",
-		edits: []edit{{"internal/core/gateway/reports.go", "\t\ts.retellAll()\n", ""}},
+		edits: []edit{{"internal/core/gateway/leases/reports.go", "\t\ts.retellAll()\n", ""}},
 		test:  goTest{"./internal/core/gateway", "TestAClaimIsReportedOnceToEachLeaderAndOnceAtItsConnectionsEnd", "were not reported"},
 	},
 	{

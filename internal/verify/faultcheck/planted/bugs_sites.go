@@ -28,12 +28,12 @@ var siteBugs = []Bug{
 	},
 	{
 		Name:  "one-dry-shard-ends-the-sparing",
-		edits: []edit{{gatewayDir + "pool.go", "return (s == nil || s.parked == 0) &&", "return s == nil &&"}},
+		edits: []edit{{gatewayDir + "take/pool.go", "return (s == nil || s.parked == 0) &&", "return s == nil &&"}},
 		test:  goTest{"./internal/verify/sim", "TestASpreadBagSparesASilentWorkersJobUntilAllItsShardsAreEmpty", "came back while others waited"},
 	},
 	{
 		Name:  "digest-outlives-its-version",
-		edits: []edit{{gatewayDir + "reads.go", "case r.copy.version == r.lookup.bag.version:", "case r.copy.version == r.lookup.bag.version || r.copy.outcome.isOnlyDigest():"}},
+		edits: []edit{{gatewayDir + "reads/reads.go", "case r.copy.version == r.lookup.bag.version:", "case r.copy.version == r.lookup.bag.version || r.copy.outcome.isOnlyDigest():"}},
 		test:  goTest{"./internal/verify/sim", "TestSites", "got a stale read"},
 	},
 	{

@@ -38,7 +38,7 @@ var steeringBugs = []Bug{
 	},
 	{
 		Name:  "wait-overlooks-delayed-tuples-under-load",
-		edits: []edit{{leaderDir + "delays.go", "if !l.machine.HasDelayed(g.Space) ||", "if true ||"}, {"internal/core/gateway/verdict.go", "o.hasNews || a.Outcome.Count+a.Claimed+a.Delayed > 0", "o.hasNews || a.Outcome.Count+a.Claimed > 0"}},
+		edits: []edit{{leaderDir + "delays.go", "if !l.machine.HasDelayed(g.Space) ||", "if true ||"}, {"internal/core/gateway/campaign/verdict.go", "o.hasNews || a.Outcome.Count+a.Claimed+a.Delayed > 0", "o.hasNews || a.Outcome.Count+a.Claimed > 0"}},
 		flags: []string{"--workloads=delays"}, breaks: waitEndsEarly,
 	},
 	{
@@ -48,7 +48,7 @@ var steeringBugs = []Bug{
 	},
 	{
 		Name:  "tuple-escapes-a-cancel-by-falling-due",
-		edits: []edit{{gatewayDir + "steps.go", "IsDelayed: r.Op == wire.OpInp}", "IsDelayed: false}"}},
+		edits: []edit{{gatewayDir + "bulk/steps.go", "IsDelayed: r.Op == wire.OpInp}", "IsDelayed: false}"}},
 		flags: []string{"--workloads=delays"}, breaks: notLinearizable,
 	},
 	{
@@ -83,7 +83,7 @@ var steeringBugs = []Bug{
 	},
 	{
 		Name:  "top-stops-at-the-first-shard-under-load",
-		edits: []edit{{gatewayDir + "top.go", "\to.shards.advance()\n", "if o.bests[0].Bytes() > 0 {\no.sendBest()\n}\no.shards.advance()\n"}},
+		edits: []edit{{gatewayDir + "query/top.go", "\to.shards.Advance()\n", "if o.bests[0].Bytes() > 0 {\no.sendBest()\n}\no.shards.Advance()\n"}},
 		flags: []string{"--workloads=ladders"}, breaks: notLinearizable,
 	},
 	{
@@ -94,9 +94,9 @@ var steeringBugs = []Bug{
 	{
 		Name: "wait-looks-at-one-stage-after-another",
 		edits: []edit{
-			{gatewayDir + "wait.go", "\tscope probeScope\n", "\tscope, last probeScope\nisLast bool\n"},
-			{gatewayDir + "wait.go", "o.scope.include(o.Area, ", "o.last, o.scope = o.scope, probeScope{key: queryKey{space: o.Space, area: o.Area}}\no.scope.include(o.Area, "},
-			{gatewayDir + "wait.go", "o.reply(&wire.Reply{Lacks: o.lack()})", "o.scope, o.last, o.isLast = o.last, o.scope, !o.isLast\nif o.isLast {\no.start()\n} else {\no.reply(&wire.Reply{})\n}"},
+			{gatewayDir + "campaign/wait.go", "\tscope probes.Scope\n", "\tscope, last probes.Scope\nisLast bool\n"},
+			{gatewayDir + "campaign/wait.go", "o.scope.Include(o.Area, ", "o.last, o.scope = o.scope, probes.Scope{key: queryKey{space: o.Space, area: o.Area}}\no.scope.Include(o.Area, "},
+			{gatewayDir + "campaign/wait.go", "o.Reply(&wire.Reply{Lacks: o.lack()})", "o.scope, o.last, o.isLast = o.last, o.scope, !o.isLast\nif o.isLast {\no.Start()\n} else {\no.Reply(&wire.Reply{})\n}"},
 		},
 		flags: []string{"--workloads=stages"}, breaks: waitEndsEarly,
 	},
@@ -112,7 +112,7 @@ var steeringBugs = []Bug{
 	},
 	{
 		Name:  "page-of-claims-walks-every-shard",
-		edits: []edit{{gatewayDir + "held.go", " || o.gateway.env.Now() >= o.endBy", ""}},
+		edits: []edit{{gatewayDir + "inspect/held.go", " || o.Gateway.Env.Now() >= o.endBy", ""}},
 		test:  goTest{gatewayPackage, "TestASlowListingOfClaimsEndsItsPageWithACursor", "a reply is due"},
 	},
 	{

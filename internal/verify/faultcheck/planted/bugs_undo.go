@@ -30,7 +30,7 @@ var undoBugs = []Bug{
 	},
 	{
 		Name:  "undo-skips-an-open-take",
-		edits: []edit{{"internal/core/gateway/undo.go", "return o.Attempt.Shard, true", "return o.Attempt.Shard, false"}},
+		edits: []edit{{"internal/core/gateway/take/undo.go", "return o.Attempt.Shard, true", "return o.Attempt.Shard, false"}},
 		test:  inAbandonedTakes,
 	},
 }

@@ -61,12 +61,12 @@ var viewBugs = []Bug{
 	},
 	{
 		Name:  "named-step-stays-open",
-		edits: []edit{{gatewayDir + "steps.go", `case o.Name != "" && failure.LeavesNameOpen():`, "case false:"}},
+		edits: []edit{{gatewayDir + "bulk/steps.go", `case o.Name != "" && failure.LeavesNameOpen():`, "case false:"}},
 		test:  goTest{"./internal/verify/sim", "TestARepeatOfANamedStepGetsTheSameCountAtAnyNode", "Not equal"},
 	},
 	{
 		Name:  "cancel-starts-a-last-job",
-		edits: []edit{{gatewayDir + "steps.go", "return p.HasNotes && !p.IsDelayed", "return false"}},
+		edits: []edit{{gatewayDir + "bulk/steps.go", "return p.HasNotes && !p.IsDelayed", "return false"}},
 		test:  goTest{"./internal/verify/sim", "TestTheStepsOfACancelLeaveMembersWhileTheyCannotRemoveTheirLastJob", "Should be zero"},
 	},
 	{

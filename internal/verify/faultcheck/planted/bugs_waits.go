@@ -4,7 +4,7 @@ package planted
 var waitBugs = []Bug{
 	{
 		Name:  "offer-goes-to-one-taker-at-a-time",
-		edits: []edit{{"internal/core/gateway/offers.go", "offerWidening*count", "count"}},
+		edits: []edit{{"internal/core/gateway/take/offers.go", "offerWidening*count", "count"}},
 		test:  goTest{"./internal/verify/sim", "TestSuspendedTakersDoNotHoldUpALiveOne", "the live taker got"},
 	},
 	{
