@@ -114,3 +114,11 @@ func TestARequestWithANaNCanBeRepeatedInAnotherLanguage(t *testing.T) {
 		require.Contains(t, digests(kernel.GoNaN, request), digestOf(t, request(math.Float64frombits(kernel.PythonNaN))), "as release 0.4 recorded it")
 	}
 }
+
+// The check runs off the loop, so a digest cannot ask the gateway whether second copies are in force.
+func TestANamedClaimMayAllowSecondCopies(t *testing.T) {
+	claim := wire.Request{Op: wire.OpClaim, Pattern: anyJob, Lease: &wire.Lease{}}
+	without := digestOf(t, claim)
+	claim.Lease.SecondCopies = true
+	require.Equal(t, without, digestOf(t, claim))
+}

@@ -67,7 +67,7 @@ func (r *Request) digestsAsSent(view *topology.View) []uint64 {
 // argumentsInVersion3 covers what the request means, however its client has encoded that.
 func (r *Request) argumentsInVersion3(a arguments, view *topology.View) (_ arguments, differs bool) {
 	if r.claims() && len(r.Pattern) > 0 {
-		lease := r.LeaseTerms()
+		lease := cmp.Or(r.Lease, new(wire.Lease))
 		a.terms = wire.Append(nil, &wire.Lease{
 			Millis: cmp.Or(lease.Millis, uint64(limits.DefaultLease.Milliseconds())), Tries: cmp.Or(lease.Tries, limits.DefaultTries),
 			Detached: lease.Detached, MaxAgeMillis: lease.MaxAgeMillis,
