@@ -52,6 +52,17 @@ func (c Client) PutState(ctx context.Context, space uint64, claim wire.ClaimID, 
 	return &value, nil
 }
 
+// LastSave is for a caller that lacks its claim's note. It fails with "no_value" if the job has no save.
+func (c Client) LastSave(ctx context.Context, space uint64, claim wire.ClaimID) (*wire.Saved, error) {
+	reply, err := c.call(ctx, wire.Request{Op: wire.OpGetState, Space: space, Claim: &claim, Value: new(wire.Value)})
+	if err != nil {
+		return nil, err
+	} else if len(reply.Notes) == 0 || reply.Notes[0].Saved == nil {
+		return nil, errcode.New(errcode.NoValue, "the job has no saved progress")
+	}
+	return reply.Notes[0].Saved, nil
+}
+
 // Saved copies to w the state that a claim's note describes. It writes the last piece only if the state is whole.
 // Read it before the run's first save. It fails with "no_value" once a later save has replaced it, and with "claim_lost".
 func (c Client) Saved(ctx context.Context, space uint64, claim wire.ClaimID, saved *wire.Saved, w io.Writer) error {

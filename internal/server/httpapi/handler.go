@@ -90,6 +90,8 @@ func endpoints() map[string]endpoint {
 		"GET /v1/spaces/{space}/values":   listValues,
 		"GET /v1/values/{ref}":            getValue,
 		"DELETE /v1/values/{ref}":         deleteValue,
+		"POST /v1/spaces/{space}/save":    saveState,
+		"GET /v1/spaces/{space}/saved":    getState,
 		"POST /v1/spaces/{space}/pause":   pause,
 		"POST /v1/spaces/{space}/unpause": unpause,
 	}
@@ -153,6 +155,7 @@ var statuses = map[errcode.Code]int{
 	errcode.Exists:         http.StatusConflict,
 	errcode.IDMismatch:     http.StatusConflict,
 	errcode.ClaimLost:      http.StatusConflict,
+	errcode.Shadowed:       http.StatusConflict,
 	errcode.ScanLost:       http.StatusConflict,
 	errcode.Overflow:       http.StatusConflict,
 	noJobs:                 http.StatusConflict,

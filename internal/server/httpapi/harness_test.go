@@ -31,6 +31,8 @@ type api struct {
 	router routers.Router
 	// succeeded holds the operations that have been answered with 200.
 	succeeded map[string]bool
+	// claim, unless it is empty, goes in each request's header.
+	claim string
 }
 
 func startNode(t *testing.T) *api {
@@ -57,6 +59,9 @@ func (a *api) do(method, path, body string) (status int, reply string) {
 	a.t.Helper()
 	request, err := http.NewRequest(method, "http://"+a.addr+path, strings.NewReader(body))
 	require.NoError(a.t, err)
+	if a.claim != "" {
+		request.Header.Set(claimHeader, a.claim)
+	}
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(a.t, err)
 	defer func() { _ = response.Body.Close() }()

@@ -21,12 +21,22 @@ type heldJob struct {
 	Priority  uint8           `json:"priority,omitempty"`
 	Detached  bool            `json:"detached,omitempty"`
 	Gone      bool            `json:"gone,omitempty"`
+	Saved     *heldSave       `json:"saved,omitempty"`
+}
+
+type heldSave struct {
+	Size      uint64 `json:"size"`
+	RanMillis uint64 `json:"ran_ms"`
+	AgeMillis uint64 `json:"age_ms"`
 }
 
 func (p printer) replyHeld(_ *wire.Request, reply *wire.Reply) json.RawMessage {
 	jobs, batch := make([]heldJob, len(reply.Held)), reply.Tuples
 	for i, h := range reply.Held {
-		jobs[i] = heldJob{p(nil, batch), "", h.Host, h.Process, h.AgeMillis, h.Failures + 1, h.Priority, h.Detached, h.Gone}
+		jobs[i] = heldJob{p(nil, batch), "", h.Host, h.Process, h.AgeMillis, h.Failures + 1, h.Priority, h.Detached, h.Gone, nil}
+		if h.HasSave {
+			jobs[i].Saved = &heldSave{h.SaveBytes, h.SaveRanMillis, h.SaveAgeMillis}
+		}
 		_, batch = tuple.Cut(batch)
 		if h.Secret != 0 {
 			jobs[i].Claim = claimid.Handle{Space: reply.Space, Claim: wire.ClaimID{Shard: h.Shard, Secret: h.Secret}}.String()

@@ -517,6 +517,7 @@ paths:
                 pattern: {$ref: "#/components/schemas/Pattern"}
                 max: {$ref: "#/components/schemas/Max"}
                 cursor: {type: string, nullable: true, description: Empty at first and then from the previous reply. It passes over jobs that are parked again.}
+                afresh: {type: boolean, description: Drops the jobs' saved progress.}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
                 exact: {$ref: "#/components/schemas/Exact"}
@@ -647,6 +648,30 @@ paths:
                 required: [deleted]
                 properties:
                   deleted: {type: boolean, description: Whether it existed.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/save:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: save
+      summary: Store the body as the saved progress of a claimed job.
+      parameters:
+        - {name: Shardline-Claim, in: header, description: The job's claim. It must be given., schema: {type: string}}
+        - {name: serial, in: query, required: true, description: Counts the claim's saves from 1., schema: {type: integer, minimum: 1}}
+        - {name: ran_ms, in: query, description: All the run time that the state embodies., schema: {type: integer, minimum: 0}}
+      requestBody:
+        content: {"*/*": {}}
+      responses:
+        "200": {description: Confirmed., content: {application/json: {schema: {type: object, additionalProperties: false}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/saved:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    get:
+      operationId: saved
+      summary: The bytes of a claimed job's last save.
+      parameters:
+        - {name: Shardline-Claim, in: header, description: The job's claim. It must be given., schema: {type: string}}
+      responses:
+        "200": {description: Done., content: {application/octet-stream: {}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/spaces/{space}/pause:
     parameters: [{$ref: "#/components/parameters/Space"}]
@@ -851,6 +876,7 @@ components:
         claim: {$ref: "#/components/schemas/ClaimID"}
         tuple: {$ref: "#/components/schemas/Tuple"}
         failures: {type: integer}
+        saved: {$ref: "#/components/schemas/Saved"}
         priority: {type: integer, description: Given if it is above 0.}
         reads:
           type: array
@@ -899,6 +925,7 @@ components:
       properties:
         tuple: {$ref: "#/components/schemas/Tuple"}
         failures: {type: integer}
+        saved: {$ref: "#/components/schemas/Saved"}
         error: {type: string}
     ParkedPage:
       type: object
@@ -929,6 +956,16 @@ components:
         priority: {$ref: "#/components/schemas/Priority"}
         detached: {type: boolean}
         gone: {type: boolean, description: "Given if the worker is connected to no node, so that the claim is running out."}
+        saved: {$ref: "#/components/schemas/Saved"}
+    Saved:
+      type: object
+      description: A job's last save.
+      additionalProperties: false
+      required: [size, ran_ms]
+      properties:
+        size: {type: integer}
+        ran_ms: {type: integer, description: All the run time that the state embodies.}
+        age_ms: {type: integer, description: Only held gives it.}
     OverdueJob:
       type: object
       description: A tuple over 512 bytes is left out, with its text.
@@ -1119,5 +1156,5 @@ components:
       additionalProperties: false
       required: [code, message]
       properties:
-        code: {type: string, enum: [invalid, too_large, no_space, no_value, exists, conflict, id_mismatch, claim_lost, scan_lost, overflow, jobs_left, no_jobs, past_unknown, disk_full, overloaded, unauthorized, forbidden, version, timeout, unavailable, outcome_unknown]}
+        code: {type: string, enum: [invalid, too_large, no_space, no_value, exists, conflict, id_mismatch, claim_lost, shadowed, scan_lost, overflow, jobs_left, no_jobs, past_unknown, disk_full, overloaded, unauthorized, forbidden, version, timeout, unavailable, outcome_unknown]}
         message: {type: string}

@@ -52,7 +52,7 @@ var operations = map[string]operation{
 	"held":        {wire.OpHeld, readers{readPattern, readMax, defaultMax(defaultPage), readCursor, ignoreID}, printer.replyHeld},
 	"take_back":   {wire.OpSettle, readers{readTakenBack, readID}, printer.replyEmpty},
 	"parked":      {wire.OpScan, readers{inParked, readPattern, readMax, defaultMax(defaultPage), readCursor}, printer.replyParked},
-	"requeue":     {wire.OpRequeue, readers{readPattern, readMax, defaultMax(limits.BatchTuples), readWalk, readID}, replyChanged("requeued")},
+	"requeue":     {wire.OpRequeue, readers{readPattern, readMax, defaultMax(limits.BatchTuples), readWalk, readAfresh, readID}, replyChanged("requeued")},
 	"move":        {wire.OpMove, readers{readPattern, readTarget, readMax, defaultMax(limits.BatchTuples), readWalk, readID}, replyChanged("moved")},
 	"cancel":      {wire.OpInp, readers{inDelayed, readPattern, readMax, defaultMax(limits.BatchTuples), readWalk, readID, requireCancelID}, replyChanged("removed")},
 	"wait":        {wire.OpWait, readers{readPattern, readStages, readAllowEmpty, ignoreID}, printer.replyWaited},

@@ -29,6 +29,7 @@ func TestEveryDescribedOperationWorks(t *testing.T) {
 	exerciseHeld(a)
 	exerciseBags(a)
 	exerciseValues(a)
+	exerciseSaves(a)
 	exerciseWatch(a)
 	exerciseSpaces(a)
 

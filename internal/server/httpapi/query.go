@@ -12,6 +12,7 @@ import (
 var queryKeys = map[string][]string{
 	"GET /v1/bags":                  {"exact", "fleets"},
 	"GET /v1/spaces/{space}/values": {"after"},
+	"POST /v1/spaces/{space}/save":  {"serial", "ran_ms"},
 	"DELETE /v1/spaces/{space}":     {"space_id"},
 	"POST /v1/spaces/{space}/empty": {"space_id"},
 }

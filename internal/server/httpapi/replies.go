@@ -96,6 +96,7 @@ func (p printer) appendJobs(dst []byte, request *wire.Request, reply *wire.Reply
 		if notes[i].Error != "" {
 			dst = notation.AppendQuoted(append(dst, `,"error":`...), []byte(notes[i].Error))
 		}
+		dst = appendSaved(dst, notes[i].Saved)
 		if reply.Priority > 0 {
 			dst = fmt.Appendf(dst, `,"priority":%d`, reply.Priority)
 		}

@@ -16,7 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// claimHeader names the claim of a put. A claim is a secret, so it stays out of the URL.
+// claimHeader names the claim of a put or a save. A claim is a secret, so it stays out of the URL.
 const claimHeader = "Shardline-Claim"
 
 func (x *exchange) values() values.Client {
@@ -115,11 +115,18 @@ func getValue(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	body := &transfer{exchange: x, control: http.NewResponseController(x.w), size: ref.Size}
-	err = x.unlessRevoked(func(ctx context.Context) error {
-		client, err := x.beginTransfer(ctx, int64(ref.Size))
+	return x.sendBytes(ref.Size, func(ctx context.Context, client values.Client, body io.Writer) error {
+		return client.Fetch(ctx, ref, body)
+	})
+}
+
+// sendBytes replies with what fetch writes, which has this size.
+func (x *exchange) sendBytes(size uint64, fetch func(context.Context, values.Client, io.Writer) error) error {
+	body := &transfer{exchange: x, control: http.NewResponseController(x.w), size: size}
+	err := x.unlessRevoked(func(ctx context.Context) error {
+		client, err := x.beginTransfer(ctx, int64(size))
 		if err == nil {
-			err = client.Fetch(ctx, ref, body)
+			err = fetch(ctx, client, body)
 		}
 		return err
 	})

@@ -12,6 +12,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline"
@@ -29,13 +30,21 @@ type heldRow struct {
 	Priority  int       `json:"priority,omitempty"`
 	Detached  bool      `json:"detached,omitempty"`
 	Gone      bool      `json:"gone,omitempty"`
+	Saved     *heldSave `json:"saved,omitempty"`
+}
+
+type heldSave struct {
+	Size      int64 `json:"size"`
+	RanMillis int64 `json:"ran_ms"`
+	AgeMillis int64 `json:"age_ms"`
 }
 
 func newHeldCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "held PATTERN",
 		Short: "List claimed jobs with their workers, or take them back",
-		Long: `List the claimed matches, oldest first, with each one's host, process, age and tries.
+		Long: `List the claimed matches, oldest first, with each one's host, process, age and tries,
+and the age and size of its last save.
 With --take-back, end those claims instead, and print how many. Their jobs are served next, and lose no try.
 The workers are not stopped, but their results for these jobs are refused.`,
 		Example: `  shardline held '("job", ?int, ?string)' --older-than 1h
@@ -88,20 +97,29 @@ func printHeld(cmd *cobra.Command, flags *clientFlags, jobs []shardline.HeldJob)
 	out := bufio.NewWriter(cmd.OutOrStdout())
 	lines, columns := json.NewEncoder(out), tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	lines.SetEscapeHTML(false)
+	savedHeading, unsaved := "", ""
+	if slices.ContainsFunc(jobs, func(job shardline.HeldJob) bool { return job.Save != nil }) {
+		savedHeading, unsaved = "SAVED\t", "-\t"
+	}
 	if len(jobs) > 0 && !flags.json {
-		_, _ = fmt.Fprintln(columns, "HOST\tPROCESS\tAGE\tTRIES\tJOB")
+		_, _ = fmt.Fprintln(columns, "HOST\tPROCESS\tAGE\tTRIES\t"+savedHeading+"JOB")
 	}
 	for _, job := range jobs { // out.Flush reports the errors
 		encoded := encodeChecked(job.Tuple)
+		row, saved := heldRow{encoded, job.Host, job.Process, job.Age.Milliseconds(), job.Tries, job.Priority, job.Detached, job.Gone, nil}, unsaved
+		if save := job.Save; save != nil {
+			row.Saved = &heldSave{save.Bytes, save.RunTime.Milliseconds(), save.Age.Milliseconds()}
+			saved = fmt.Sprintf("%s, %s ago\t", humanize.IBytes(uint64(save.Bytes)), roughly(save.Age))
+		}
 		if flags.json {
-			_ = lines.Encode(heldRow{encoded, job.Host, job.Process, job.Age.Milliseconds(), job.Tries, job.Priority, job.Detached, job.Gone})
+			_ = lines.Encode(row)
 			continue
 		}
 		worker := workerCells(job.Host, job.Process)
 		if job.Gone {
 			worker += " (gone)"
 		}
-		_, _ = fmt.Fprintf(columns, "%s\t%s\t%d\t%s\n", worker, roughly(job.Age), job.Tries, notation.Text(encoded))
+		_, _ = fmt.Fprintf(columns, "%s\t%s\t%d\t%s%s\n", worker, roughly(job.Age), job.Tries, saved, notation.Text(encoded))
 	}
 	_ = columns.Flush()
 	return out.Flush()

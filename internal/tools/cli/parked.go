@@ -49,9 +49,14 @@ func indent(text string) string {
 
 func newRequeueCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "requeue PATTERN", Short: "Put parked jobs back with fresh tries, and print how many"}
+	afresh := cmd.Flags().Bool("afresh", false, "drop the jobs' saved progress, so that they start from the beginning")
 	return patternCommand(cmd, func(flags *clientFlags, pattern *tuple.Pattern) error {
 		return flags.withClient(cmd, flags.waiting, func(ctx context.Context, client *shardline.Client) error {
-			moved, err := client.Requeue(ctx, valuesOf(pattern.Encoded))
+			requeue := client.Requeue
+			if *afresh {
+				requeue = client.RequeueAfresh
+			}
+			moved, err := requeue(ctx, valuesOf(pattern.Encoded))
 			switch {
 			case err != nil && moved > 0:
 				return stoppedPartway(err, "some jobs were put back; run it again for the rest")

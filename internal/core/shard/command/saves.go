@@ -69,7 +69,7 @@ type Unsaved struct {
 }
 
 // GetState asks a claim's shard for the job's save with this Number. An inline state is the outcome's Tuples, as a
-// [wire.PieceTuple]. For one that was put, the answer's Body is an OwnedValue.
+// [wire.PieceTuple]. For one that was put, the answer's Body is an OwnedValue. Number 0 asks only for a note that describes the last save.
 type GetState struct{ Space, Claim, Number uint64 }
 
 // StateSpace returns the ID under which a space's large states are stored. No client can name it, and it is never dropped.

@@ -16,6 +16,8 @@ func (l *leader) getState(c *call, asked *command.GetState) {
 		return
 	}
 	switch saved := claim.Saved(); {
+	case asked.Number == 0:
+		c.Answer(command.Outcome{Status: command.Done, Notes: []wire.Note{{Saved: saved}}})
 	case saved == nil || saved.Number != asked.Number:
 		c.Answer(command.Refuse(errcode.New(errcode.NoValue, "the job has no such save; a later one may have replaced it")))
 	case saved.IsPut():
