@@ -1,5 +1,7 @@
 """A requeue beside workers that park its jobs again."""
 
+from urllib.request import Request, urlopen
+
 import pytest
 
 import shardline
@@ -41,3 +43,17 @@ def test_try_claim_and_drop_parked(either_api, space):
     assert held.tuple == ("job", 2)
     assert either_api.drop_parked("job", int) == 1
     assert space.count("job", int) == (1, 1, 0)
+
+
+@pytest.mark.parametrize(("afresh", "size"), [(False, 6), (True, None)])
+def test_a_requeue_keeps_saved_progress_unless_it_is_afresh(space, shardline_cluster, afresh, size):
+    space.out("job", 1)
+    job = space.claim("job", int, tries=1)
+    url = f"http://{shardline_cluster.nodes[0]}/v1/spaces/{space.name}/save?serial=1"
+    urlopen(Request(url, b"step 7", {"Shardline-Claim": job.id})).close()
+    job.fail("poison")
+    assert space.requeue("job", int, afresh=afresh) == 1
+    job = space.claim("job", int)
+    (held,) = space.held("job", int)
+    assert (held.save_size, held.save_age is None) == (size, afresh)
+    job.finish()

@@ -45,7 +45,7 @@ func firstNodeOf(t *testing.T, cluster *localcluster.Cluster) *api {
 	require.NoError(t, err)
 	router, err := legacy.NewRouter(spec)
 	require.NoError(t, err)
-	return &api{t, cluster.Addrs()[0], router, map[string]bool{}}
+	return &api{t, cluster.Addrs()[0], router, map[string]bool{}, ""}
 }
 
 // handler returns a Handler in the test's own process that is a client of the node.

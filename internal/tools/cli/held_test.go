@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"encoding/json"
+	"net/http"
 	"os"
 	"strings"
 
@@ -30,4 +31,26 @@ func heldJobs(s *shell) {
 	s.fails(2, "negative", "held", jobs, "--older-than", "-1s")
 	s.prints(`{"taken_back":1}`, "held", `("job", 2, ?string)`, "--take-back", "--host", host, "--json")
 	s.counts(jobs, 1, 1, 0)
+}
+
+func savedJobs(s *shell) {
+	s.ok("out", `("job", 1, "a")`, `("job", 2, "b")`)
+	s.claim("--lease", "1h")
+	claim := s.claim("--lease", "1h", "--tries", "1")
+	request, err := http.NewRequest("POST", "http://"+s.cluster.Addrs()[0]+"/v1/spaces/"+s.space+"/save?serial=1", strings.NewReader("step 7"))
+	require.NoError(s.T, err)
+	request.Header.Set("Shardline-Claim", claim)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(s.T, err)
+	require.NoError(s.T, response.Body.Close())
+	require.Regexp(s.T, `TRIES +SAVED +JOB\n.* 1 +- +\("job", 1, "a"\)\n.* 1 +6 B, \S+s ago +\("job", 2, "b"\)`, s.ok("held", jobs))
+
+	s.ok("fail", claim)
+	s.prints("1", "parked", "requeue", jobs)
+	claim = s.claim("--lease", "1h", "--tries", "1")
+	require.Contains(s.T, s.ok("held", jobs, "--json"), `"saved":{"size":6,`)
+	s.ok("fail", claim)
+	s.prints("1", "parked", "requeue", jobs, "--afresh")
+	s.claim("--lease", "1h")
+	require.NotContains(s.T, s.ok("held", jobs), "SAVED")
 }

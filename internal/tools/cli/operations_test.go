@@ -20,7 +20,7 @@ func TestOperations(t *testing.T) {
 	runAll(t, map[string]func(*shell){
 		"out and take": outAndTake, "request IDs": requestIDs, "blocked take": blockedTake, "closed output": closedOutput,
 		"update": update, "claims": claims, "parking": parking, "cancel": cancelJobs, "spaces": manageSpaces,
-		"ranges": rangesAndTop, "held": heldJobs, "status": status, "bad input": badInput,
+		"ranges": rangesAndTop, "held": heldJobs, "saved": savedJobs, "status": status, "bad input": badInput,
 	})
 }
 

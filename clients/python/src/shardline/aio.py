@@ -484,8 +484,10 @@ class Space:
     async def drop_parked(self, *pattern: object, timeout: float | None = None) -> int:
         return await self._drive(operations.drop_parked(self.name, pattern, timeout))
 
-    async def requeue(self, *pattern: object, timeout: float | None = None) -> int:
-        return await self._drive(operations.requeue(self.name, pattern, timeout))
+    async def requeue(
+        self, *pattern: object, afresh: bool = False, timeout: float | None = None
+    ) -> int:
+        return await self._drive(operations.requeue(self.name, pattern, timeout, afresh))
 
     async def move(
         self,

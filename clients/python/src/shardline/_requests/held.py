@@ -20,7 +20,8 @@ class HeldJob:
     """A claimed job. age is in seconds, and tries counts the failed ones and this one.
 
     host and process are None if no node knows them. gone says that the worker is connected to
-    no node, so that the claim is running out.
+    no node, so that the claim is running out. save_age, in seconds, and save_size, in bytes, are
+    those of the job's last save, and None if it has none.
     """
 
     tuple: Tuple
@@ -31,6 +32,8 @@ class HeldJob:
     priority: int
     detached: bool
     gone: bool
+    save_age: float | None
+    save_size: int | None
     _space: int = field(repr=False)
     _claim: wire.ClaimID = field(repr=False)
 
@@ -60,6 +63,8 @@ class Listing:
                 claim.get("priority", 0),
                 claim.get("detached", False),
                 claim.get("gone", False),
+                claim.get("save_age_ms", 0) / 1000 if claim.get("has_save") else None,
+                claim.get("save_bytes", 0) if claim.get("has_save") else None,
                 reply["space"],
                 (claim.get("shard", 0), claim.get("secret", 0)),
             )

@@ -343,7 +343,7 @@ class _Batches:
         return first
 
 
-def requeue(space: str, pattern: Fields, timeout: float | None) -> Steps[int]:
+def requeue(space: str, pattern: Fields, timeout: float | None, afresh: bool = False) -> Steps[int]:
     """Put back the jobs that are parked now, and pass over those that are parked again."""
     batches = _Batches(space)
     counting = batches.call(count(space, pattern).request, counts)
@@ -351,6 +351,8 @@ def requeue(space: str, pattern: Fields, timeout: float | None) -> Steps[int]:
     parked = (yield counting).parked
     request = {"op": wire.REQUEUE, "pattern": encode_pattern(pattern), "walk": True}
     request["max"] = wire.MAX_BATCH_TUPLES
+    if afresh:
+        request["afresh"] = True
     cursor = b""
     with Progress("jobs were put back") as moved:
         while cursor or moved.count < parked:
