@@ -22,7 +22,7 @@ type Call struct {
 	// written is set once the call has been sent in this epoch.
 	written bool
 	origin  Origin
-	demand
+	command.Cost
 	// heldIn and heldAt are its place while it is held back. round is the one that it was admitted in, or 0.
 	heldIn *heldCalls
 	heldAt int
@@ -89,7 +89,7 @@ func (l *Links) CallFor(origin Origin, shard uint32, c command.Command, handler 
 			call.bytes, call.updateBytes = call.updateBytes, 0
 		}
 	}
-	call.origin, call.demand = origin, demandOf(c, call.bytes+call.updateBytes)
+	call.origin, call.Cost = origin, command.CostOf(c, call.bytes+call.updateBytes)
 	l.account(s, call.bytes, call.updateBytes)
 	l.number(call)
 	if check, ok := c.(*command.BagVersions); ok {
@@ -115,7 +115,7 @@ func (l *Links) Withdraw(call *Call, late Handler) {
 		return
 	}
 	call.handler, call.withdrawn = late, true
-	if call.HeldBack() && call.outlivesCaller {
+	if call.HeldBack() && call.OutlivesCaller {
 		return
 	}
 	if call.written {

@@ -101,7 +101,7 @@ func (q *fairQueue) pop() *Call {
 	call := q.calls.oldest()
 	for ; q.parent != nil; q = q.parent {
 		if len(q.parent.turns) > 1 {
-			q.credit -= call.cost
+			q.credit -= call.Units
 		}
 	}
 	call.leaveQueue()

@@ -44,10 +44,10 @@ func (l *Links) admit(call *Call) {
 }
 
 func (s *stream) count(call *Call, in *roundCalls, sign int) {
-	s.flight.used[call.class] += sign * call.cost
-	s.window.used[call.class] += sign * call.cost
-	if call.mayPark {
-		in.mayPark[call.class] += sign * call.cost
+	s.flight.used[call.Class] += sign * call.Units
+	s.window.used[call.Class] += sign * call.Units
+	if call.MayPark {
+		in.mayPark[call.Class] += sign * call.Units
 	} else {
 		in.others += sign
 	}
@@ -58,7 +58,7 @@ func (c *Call) countedIn() *roundCalls {
 	switch f := &c.stream.flight; {
 	case c.round > f.rounds:
 		return &f.next
-	case c.round != 0 && c.round == f.rounds && (!c.mayPark || f.fence != nil):
+	case c.round != 0 && c.round == f.rounds && (!c.MayPark || f.fence != nil):
 		return &f.current
 	default:
 		return nil
@@ -77,7 +77,7 @@ func (l *Links) leaveWindow(call *Call) {
 		l.countHeld(call, -1)
 	}
 	// The leader works on a withdrawn call all the same, so one that is not awaited keeps its room until the fence.
-	if in := call.countedIn(); in != nil && (!call.withdrawn || !call.mayPark) {
+	if in := call.countedIn(); in != nil && (!call.withdrawn || !call.MayPark) {
 		call.stream.count(call, in, -1)
 		l.endRoundIfOver(call.stream)
 	}

@@ -116,10 +116,10 @@ func (w *window) isInDemand() bool { return 2*w.used.total() >= w.size || w.held
 // offer sends a call, or holds it back.
 func (l *Links) offer(s *stream, call *Call) {
 	switch w := s.window; {
-	case call.cost == 0:
+	case call.Units == 0:
 		l.write(s, call)
-	case w.holdsCallsUpTo(call.class) || !w.hasRoomFor(call.class):
-		w.held[call.class].push(call)
+	case w.holdsCallsUpTo(call.Class) || !w.hasRoomFor(call.Class):
+		w.held[call.Class].push(call)
 		l.countHeld(call, 1)
 	default:
 		l.admit(call)
@@ -130,7 +130,7 @@ func (l *Links) offer(s *stream, call *Call) {
 func (l *Links) countHeld(call *Call, sign int) {
 	l.heldCalls += sign
 	call.heldFor -= time.Duration(sign) * l.env.Now()
-	if !call.mayPark || call.outlivesCaller {
+	if !call.MayPark || call.OutlivesCaller {
 		l.account(call.stream, sign*heldCallBytes, 0)
 	}
 }

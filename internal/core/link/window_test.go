@@ -64,7 +64,7 @@ func TestEndingsGoFirstButEachClassHasAFloor(t *testing.T) {
 		n.a.call("plain")
 		n.a.undo("ending")
 	}
-	n.a.out("load", bulkBytes)
+	n.a.out("load", command.BulkBytes)
 	n.run()
 	floor := usualWindow / floorShare
 	require.Equal(t, append(slices.Repeat([]string{"ending"}, floor), "load"), n.b.served)
@@ -129,20 +129,20 @@ func TestACollectorThatAsksForMuchLeavesTheWindowToOthers(t *testing.T) {
 func TestASmallCallPassesHeldLoadsAndAWithdrawnOneKeepsNoRoom(t *testing.T) {
 	n := newNetwork(t)
 	n.connect()
-	n.a.out("fills", usualWindow*bytesPerCost)
-	n.a.out("waits", bulkBytes)
-	n.a.Withdraw(n.a.out("withdrawn", bulkBytes).Call, nil)
+	n.a.out("fills", usualWindow*command.BytesPerUnit)
+	n.a.out("waits", command.BulkBytes)
+	n.a.Withdraw(n.a.out("withdrawn", command.BulkBytes).Call, nil)
 	n.a.call("passes")
 	n.run()
 	require.Equal(t, []string{"fills", "passes"}, n.b.served)
-	require.EqualValues(t, usualWindow*bytesPerCost+bulkBytes+heldCallBytes, n.a.Backlog())
+	require.EqualValues(t, usualWindow*command.BytesPerUnit+command.BulkBytes+heldCallBytes, n.a.Backlog())
 
 	n.b.answer("fills", "")
 	n.b.answer("passes", "")
 	n.run()
 	require.Equal(t, []string{"fills", "passes", "waits"}, n.b.served)
-	require.EqualValues(t, bulkBytes, n.a.Backlog())
-	require.Equal(t, costs{Bulk: 1 + bulkBytes/bytesPerCost}, n.a.stream(shard).window.used)
+	require.EqualValues(t, command.BulkBytes, n.a.Backlog())
+	require.Equal(t, costs{Bulk: 1 + command.BulkBytes/command.BytesPerUnit}, n.a.stream(shard).window.used)
 }
 
 func TestAnEndingOutlivesItsCaller(t *testing.T) {
@@ -198,7 +198,7 @@ func TestLoadsYieldToTheSmallRequestsOfOtherGateways(t *testing.T) {
 	inFlight := func(hasSmallCalls bool) int {
 		n := newFullNetwork(t)
 		for range 100 {
-			n.a.out("load", bulkBytes)
+			n.a.out("load", command.BulkBytes)
 		}
 		n.b.hasSmallCalls = hasSmallCalls
 		n.b.answerFences(0)
@@ -276,7 +276,7 @@ func TestARenewalGoesBeforeNewCalls(t *testing.T) {
 
 func TestCallsWithAReservationGoBeforeNewOnes(t *testing.T) {
 	n := newFullNetwork(t)
-	n.a.out("load", usualWindow*bytesPerCost)
+	n.a.out("load", usualWindow*command.BytesPerUnit)
 	require.False(t, n.a.send(&command.Advance{}).HeldBack())
 	require.False(t, n.a.send(&command.Ship{Take: command.Take{Move: &command.Move{}, Token: 1}}).HeldBack())
 	require.True(t, n.a.send(&command.Ship{Take: command.Take{Move: &command.Move{}}}).HeldBack())

@@ -1,6 +1,9 @@
 // Package machine is a shard's replicated state machine: commands in, outcomes
 // out. It has no clock, socket or goroutine, and no outcome depends on an index,
 // a reservation or map order, so all replicas stay equal.
+//
+// This package is the kernel: it applies commands, records their outcomes, inserts and removes tuples, and keeps
+// claims. Each other feature is a subpackage that owns its state and records. wiring.go connects them.
 package machine
 
 import (

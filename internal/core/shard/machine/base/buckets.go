@@ -19,6 +19,7 @@ type BagBucket struct {
 	Hash  uint16
 }
 
+// BagBuckets is how many buckets the bags of a space are hashed to.
 const BagBuckets = 1024
 
 // Buckets has a number for each bucket, which is zero until it is set. The zero value is ready for use.
@@ -31,8 +32,10 @@ type Buckets struct {
 	unsaved map[uint64]bool
 }
 
+// IsEmpty reports whether every number is zero.
 func (b *Buckets) IsEmpty() bool { return len(b.BySpace) == 0 }
 
+// Get returns a bucket's number.
 func (b *Buckets) Get(bucket BagBucket) uint64 {
 	if row := b.BySpace[bucket.Space]; row != nil {
 		if i, found := slices.BinarySearch(row.Hashes, bucket.Hash); found {
@@ -42,12 +45,14 @@ func (b *Buckets) Get(bucket BagBucket) uint64 {
 	return 0
 }
 
+// AddBits sets these bits in a bucket's number.
 func (b *Buckets) AddBits(bucket BagBucket, bits uint64) {
 	if old := b.Get(bucket); old|bits != old {
 		b.Set(bucket, old|bits)
 	}
 }
 
+// Set changes a bucket's number.
 func (b *Buckets) Set(bucket BagBucket, value uint64) {
 	row := b.rowToChange(bucket.Space)
 	switch i, found := slices.BinarySearch(row.Hashes, bucket.Hash); {
@@ -82,6 +87,7 @@ func (b *Buckets) put(space uint64, row *BucketRow) {
 	b.BySpace[space] = row
 }
 
+// DropSpace forgets a space.
 func (b *Buckets) DropSpace(space uint64) {
 	if b.BySpace[space] != nil {
 		delete(b.BySpace, space)
@@ -112,6 +118,7 @@ func (b *Buckets) Capture() map[uint64]*BucketRow {
 	return maps.Clone(b.BySpace)
 }
 
+// ListBuckets returns the numbers of captured rows, in order.
 func ListBuckets(rows map[uint64]*BucketRow) (list []BucketValue) {
 	for _, space := range slices.Sorted(maps.Keys(rows)) {
 		for i, hash := range rows[space].Hashes {

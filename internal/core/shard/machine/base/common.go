@@ -50,6 +50,7 @@ func (st *Common) BagOf(space uint64, area wire.Area, batch []byte) store.BagKey
 	return st.Bag(space, area, tuple.AppendSignature(signature[:0], st.Fields))
 }
 
+// Bag returns the key of a bag, and allocates nothing if it is the last one asked for.
 func (st *Common) Bag(space uint64, area wire.Area, signature tuple.Signature) store.BagKey {
 	if !st.lastBag.Is(space, area, signature) {
 		st.lastBag = store.NewBagKey(space, area, signature)
@@ -98,6 +99,7 @@ const cachedTargetBytes = 256
 
 var cachedTargets = threshold.Of(1024, 2)
 
+// Target decodes a pattern, or finds it in a cache.
 func (st *Common) Target(space uint64, encoded []byte) *Target {
 	if known := st.targets[string(encoded)]; known != nil && known.space == space {
 		return known

@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
+// PutFunc writes one record of a checkpoint. A nil value deletes it.
 type PutFunc = func(key string, value []byte)
 
 // MustDecode stops on bytes that passed their checksum and still do not decode.
@@ -24,6 +25,7 @@ func MustDecode(err error) {
 // NoSpace has the records that belong to no space.
 const NoSpace = 0
 
+// ListCounters returns counts in the order of their bags.
 func ListCounters(tallies map[store.BagKey]uint64) (counters []BagCounter) {
 	for _, bag := range slices.Sorted(maps.Keys(tallies)) {
 		counters = append(counters, BagCounter{string(bag), tallies[bag]})
@@ -31,6 +33,7 @@ func ListCounters(tallies map[store.BagKey]uint64) (counters []BagCounter) {
 	return counters
 }
 
+// MapCounters is the reverse of ListCounters.
 func MapCounters(counters []BagCounter) map[store.BagKey]uint64 {
 	tallies := map[store.BagKey]uint64{}
 	for _, counter := range counters {
@@ -39,6 +42,7 @@ func MapCounters(counters []BagCounter) map[store.BagKey]uint64 {
 	return tallies
 }
 
+// NumberedKey returns a key that sorts by its number.
 func NumberedKey(prefix string, number uint64) string {
 	return string(binary.BigEndian.AppendUint64([]byte(prefix), number))
 }
@@ -49,6 +53,7 @@ func (st *Common) Encode(record msgp.Marshaler) []byte {
 	return bytes.Clone(st.encoded)
 }
 
+// Decode reads a stored record, and panics as MustDecode does.
 func Decode(value []byte, record msgp.Unmarshaler) {
 	_, err := record.UnmarshalMsg(value)
 	MustDecode(err)

@@ -35,10 +35,12 @@ func (p Priorities) AnyAbove(priority uint8) bool { return p>>(priority+1) != 0 
 
 func wholeSpace(space uint64) BagBucket { return BagBucket{space, BagBuckets} }
 
+// SignatureBucket returns the bucket that a bag shares with its other priorities and areas.
 func SignatureBucket(bag store.BagKey) BagBucket {
 	return BagBucket{bag.Space(), uint16(xxhash.Sum64(bag.Signature()) % BagBuckets)}
 }
 
+// NotePriority is told of a bag with a priority above 0 that has got tuples.
 func (st *Common) NotePriority(bag store.BagKey) {
 	st.UsedPriorities.AddBits(wholeSpace(bag.Space()), 1<<bag.Priority())
 	st.UsedPriorities.AddBits(SignatureBucket(bag), 1<<bag.Priority())
@@ -95,4 +97,5 @@ func (st *Common) MayBeOutranked(bag store.BagKey, pattern *tuple.Pattern) bool 
 	return false
 }
 
+// DropPriorities forgets those of a space.
 func (st *Common) DropPriorities(space uint64) { st.UsedPriorities.DropSpace(space) }

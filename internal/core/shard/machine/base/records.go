@@ -16,23 +16,28 @@ type Posted struct {
 	Bags    []string        `msg:"b,omitempty"`
 }
 
+// RecordCursor is where WalkRecords goes on.
 type RecordCursor struct {
 	Space uint64
 	Key   string
 }
 
+// SpaceCounter is a number for one space.
 type SpaceCounter struct{ Space, Value uint64 }
 
+// MessageID names a message at its receiver. The zero value names none.
 type MessageID struct {
 	From   uint32
 	Number uint64
 }
 
+// ShardCounter is a number for one shard.
 type ShardCounter struct {
 	Shard uint32
 	Value uint64
 }
 
+// BagCounter is a number for one bag.
 type BagCounter struct {
 	Bag   string
 	Value uint64
@@ -44,6 +49,7 @@ type BucketRow struct {
 	Values []uint64
 }
 
+// BucketValue is the number of one bucket, as cluster versions before 3 store it.
 type BucketValue struct {
 	Space uint64
 	Hash  uint16

@@ -13,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
+// NumberedMessage is a message with its position in its outbox.
 type NumberedMessage struct {
 	Posted
 	Position uint64
@@ -21,6 +22,7 @@ type NumberedMessage struct {
 // RecordOverhead is about the size of a stored record without its tuples.
 const RecordOverhead = 64
 
+// Weight is about the size of the message's stored record.
 func (p *Posted) Weight() int { return RecordOverhead + len(p.Message.Parcel) + len(p.Jobs) }
 
 // KeptNotes returns what a requeue or a move to another space leaves of notes: the jobs' groups, and perhaps their saves.
@@ -41,6 +43,7 @@ func KeptNotes(notes []wire.Note, keepsSaves bool) (kept []wire.Note) {
 // It changes no outcome, and spares replicas looking through the other entries.
 const ColdMark = 0xc3
 
+// SplitEntry returns a log entry's stamp and its encoded commands.
 func SplitEntry(entry []byte) (stamp uint64, commands []byte) {
 	if entry[0] == ColdMark {
 		entry = entry[1:]
@@ -50,6 +53,7 @@ func SplitEntry(entry []byte) (stamp uint64, commands []byte) {
 	return stamp, commands
 }
 
+// DiskFull is the outcome of a write that this shard has no room for.
 func (st *Common) DiskFull() command.Outcome { return command.DiskFullOn(st.ShardID) }
 
 // Subtract lowers a count, and forgets it at zero.
@@ -60,6 +64,7 @@ func Subtract[K comparable](counts map[K]uint64, key K, amount uint64) {
 	}
 }
 
+// Mismatch is the outcome of a request whose ID has been used for another.
 func Mismatch() command.Outcome {
 	return command.Refuse(errcode.New(errcode.IDMismatch, "this request ID was already used with other arguments"))
 }
@@ -74,6 +79,7 @@ func (p *Posted) HasJob(pattern *tuple.Pattern) bool {
 	return slices.ContainsFunc(p.Bags, func(bag string) bool { return pattern.Admits(store.BagKey(bag).Signature()) })
 }
 
+// FindPart returns a shard's place in a span, or the one where it belongs.
 func FindPart(span *command.WideBag, shard uint32) (index int, found bool) {
 	return slices.BinarySearchFunc(span.Parts, shard, func(part command.Listed, shard uint32) int { return cmp.Compare(part.Shard, shard) })
 }

@@ -19,6 +19,7 @@ import (
 // so the best N of all shards are never dropped. The command that brings a tuple also drops the one that loses,
 // and a newcomer that loses is never stored. See journal/best-n.md.
 
+// State is a shard's caps.
 type State struct {
 	wiring
 
@@ -28,7 +29,9 @@ type State struct {
 	overfull []*cappedBag
 	// isDropping is set while losers are removed.
 	isDropping bool
-	jobBags    jobBags
+	// dropped receives them. It is a field because a local variable would be allocated for each command.
+	dropped command.Outcome
+	jobBags jobBags
 }
 
 type cappedBag struct {
@@ -94,6 +97,7 @@ func (st *State) HasJobs(bag store.BagKey) bool {
 	return st.wasClaimedFrom(bag) || st.kernel.ShowsJobs(bag)
 }
 
+// ErrCappedJobs refuses a claim on a capped bag.
 var ErrCappedJobs = errcode.New(errcode.Invalid,
 	"the match is in a bag that keeps only its best tuples, where a job could be dropped; use `bag set PATTERN --keep all` first")
 
@@ -110,7 +114,7 @@ func (st *State) PicksCapped(space uint64, pick *command.Pick) bool {
 	return st.refusesClaims(st.Bag(space, wire.Waiting, pick.Signature))
 }
 
-// Set has a home give its parts new orders, which carry the cap.
+// Set changes a bag's cap, unless a later one has come. If the bag is wide, its parts get new orders, which carry the cap.
 func (st *State) Set(c *command.SetCap) {
 	key := st.Bag(c.Space, wire.Waiting, c.Signature)
 	before := st.Cap(key)
@@ -162,6 +166,7 @@ func (st *State) AddTrimNeeds(needs *store.Needs, c *command.Trim) {
 	}
 }
 
+// Trim ranks some of the tuples that are older than their bag's cap, and drops those that lose.
 func (st *State) Trim(c *command.Trim) {
 	b, bag, rest := st.nextUnranked(c)
 	if b == nil {
@@ -188,7 +193,8 @@ func (st *State) Trim(c *command.Trim) {
 	st.dropLosers(b, losers)
 }
 
-// winnersAtOnce is how many newcomers are stored before the bar for the next ones is raised. It decides the numbers of tuples.
+// winnersAtOnce is how many new tuples are stored before the worst are dropped, which makes it harder for the next to enter.
+// It must be the same on all replicas, since it decides which numbers the tuples get.
 const winnersAtOnce = 256
 
 // InsertWinners stores those of count new tuples that the bag admits. Replicas may differ in how these are cut into mixed batches.
@@ -262,7 +268,7 @@ func (st *State) Unrank(bag store.BagKey, span command.Span) {
 	}
 }
 
-// DropExcess ends every command.
+// DropExcess ends every command. It drops the worst tuples of the bags that have got too many.
 func (st *State) DropExcess() {
 	for _, b := range st.overfull {
 		st.dropLosers(b, b.appendExcess(nil))
@@ -281,18 +287,19 @@ func (b *cappedBag) appendExcess(losers []place) []place {
 func (st *State) dropLosers(b *cappedBag, losers []place) {
 	slices.Sort(losers)
 	st.isDropping = true
-	var dropped command.Outcome
+	dropped := &st.dropped
 	for len(losers) > 0 {
 		first, run := losers[0], 1
 		for run < len(losers) && losers[run] == first+place(run) {
 			run++
 		}
-		st.kernel.Remove(b.key.At(first.priority()), command.Span{First: first.seq(), End: first.seq() + uint64(run)}, &dropped)
+		st.kernel.Remove(b.key.At(first.priority()), command.Span{First: first.seq(), End: first.seq() + uint64(run)}, dropped)
 		losers, dropped.Tuples = losers[run:], dropped.Tuples[:0]
 	}
 	if st.isDropping = false; dropped.Count > 0 {
 		st.tallyDiscards(b, dropped.Count)
 	}
+	*dropped = command.Outcome{}
 }
 
 func (st *State) tallyDiscards(b *cappedBag, count uint64) {
@@ -313,6 +320,7 @@ func (st *State) Discarded() iter.Seq2[store.BagKey, uint64] {
 	}
 }
 
+// DropSpace forgets a space.
 func (st *State) DropSpace(space uint64) {
 	st.jobBags.dropSpace(space)
 	maps.DeleteFunc(st.byBag, func(bag store.BagKey, _ *cappedBag) bool { return bag.Space() == space })

@@ -47,6 +47,7 @@ func (st *State) wasClaimedFrom(bag store.BagKey) bool {
 	return found
 }
 
+// NoteClaimed marks a bag that is being claimed from, so that it never gets a cap.
 func (st *State) NoteClaimed(bag store.BagKey) {
 	j := &st.jobBags
 	if bag == j.last || st.Version() < wire.Version5 {

@@ -17,7 +17,7 @@ import (
 // pageEntries weighs memory against work: up to the whole ranking is read again for each page's worth of drops.
 var pageEntries = threshold.Of(4096, 2)
 
-// ranking is a capped bag's standings. Those in memory include the worst, and their gone may also be in pages.
+// ranking orders a capped bag's tuples. The worst is always in memory. A place in `gone` may still be listed in a page.
 type ranking struct {
 	standings
 	store   *store.Shard

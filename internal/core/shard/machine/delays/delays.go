@@ -121,6 +121,7 @@ func dueOf(timers store.BagKey) uint64 { return tuple.FieldAt(timers.Signature()
 // Time is that of the latest Promote.
 func (st *State) Time() command.ShardTime { return st.time }
 
+// Promote starts new timers, and moves the tuples that are due to their waiting bags.
 func (st *State) Promote(c *command.Promote) {
 	st.time = c.At
 	if st.OnTime != nil {
@@ -197,6 +198,7 @@ func (st *State) moveDue(t *timer, budget int) (cost int, ended bool) {
 	return max(int(haul.Count), len(haul.Tuples)/bytesPerCost), ended
 }
 
+// DropSpace forgets a space.
 func (st *State) DropSpace(space uint64) {
 	delete(st.delayed, space)
 	delete(st.timers, space)

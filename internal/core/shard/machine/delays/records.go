@@ -6,4 +6,5 @@ package delays
 
 //msgp:tuple DelayCounter
 
+// DelayCounter counts a space's delayed tuples and their timers.
 type DelayCounter struct{ Space, Tuples, Timers uint64 }

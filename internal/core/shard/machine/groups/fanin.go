@@ -34,7 +34,7 @@ type State struct {
 	reports    []ReportRecord
 }
 
-// StoreRun stores a run that belongs to a group.
+// StoreRun stores a group's last job, or a run of its members with their notes.
 func (st *State) StoreRun(bag store.BagKey, run command.Run) {
 	count, rows := int(run.Count), tuple.Rows(run.Tuples)
 	var first uint64

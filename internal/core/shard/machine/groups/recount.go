@@ -39,6 +39,7 @@ func (r *RecountRecord) holdWaits(space uint64) {
 	}
 }
 
+// Recount begins to count all groups again, or takes that count's next step.
 func (st *State) Recount(c *command.Recount) {
 	if r := &st.recount; c.Base > r.Logged {
 		if r.Logged = c.Base; r.isUnderWay() || st.knowsOfGroups() {
@@ -50,6 +51,7 @@ func (st *State) Recount(c *command.Recount) {
 	}
 }
 
+// HearRecount is told which stage of a recount another shard has reached.
 func (st *State) HearRecount(from uint32, message *command.Message) {
 	c, err := message.Recount()
 	base.MustDecode(err)

@@ -58,7 +58,7 @@ func (st *State) CorrectWalk(space uint64, key string, note *wire.Note, change i
 	}
 }
 
-// reportFound waits for nothing, unlike a command's own reports, so that the next stage follows it.
+// reportFound sends the members that a recount has found. It awaits no other message, so that these come before the next stage's.
 func (st *State) reportFound() {
 	own := st.departures
 	st.departures, st.found = st.found, departures{}

@@ -110,7 +110,8 @@ func comparePaths(a, b reportPath) int {
 	return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.to, b.to), cmp.Compare(a.shard, b.shard))
 }
 
-// ReportDepartures follows each command. A Settle gives the claims that it has finished, and its messages.
+// ReportDepartures tells groups of the members that the present command has ended or brought back.
+// A Settle gives the jobs that it has finished, and the messages that must arrive before those reports.
 func (st *State) ReportDepartures(finished Finished, after []command.Receipt) {
 	if len(st.found.groups) > 0 {
 		st.reportFound()

@@ -13,13 +13,14 @@ import (
 // Version 5 let members be taken, and this file applies its logs. The report of such a take waits until its slot's record changes,
 // as an undo or the taker's next request make it, or until a ReportTaken. Those that are left are sent when version 6 begins.
 
-// NoteTaker is for a take that hands its tuples to its caller.
+// NoteTaker holds back the reports of a take that hands members to its caller, since it may be undone.
 func (st *State) NoteTaker(c *command.Take) {
 	if len(st.departures.groups) > 0 && (c.Name == "" && c.Client != 0 || st.kernel.IsOfDrain(&c.Request)) && c.Area == wire.Waiting && st.Version() == wire.Version5 {
 		st.departures.taker = &c.Request
 	}
 }
 
+// TakerOf returns the slot under which a take's reports wait.
 func TakerOf(take *command.Request) Taker {
 	id := take.TakeID()
 	return Taker{id.Client, id.Slot}
@@ -38,6 +39,7 @@ func (st *State) FreeReports(slot Taker) {
 	}
 }
 
+// SendFreedReports sends those that FreeReports has let go.
 func (st *State) SendFreedReports() {
 	for _, report := range st.due {
 		st.sendReport(report)
@@ -45,18 +47,21 @@ func (st *State) SendFreedReports() {
 	st.due = nil
 }
 
+// FreeAllReports is FreeReports for every slot.
 func (st *State) FreeAllReports() {
 	for _, taken := range st.takenInOrder() {
 		st.FreeReports(taken.Slot)
 	}
 }
 
+// ReportTaken frees the reports of a take that will not be undone.
 func (st *State) ReportTaken(c *command.ReportTaken) {
 	if slot := (Taker{c.Take.Client, c.Take.Slot}); st.taken[slot].Seq == c.Take.Seq {
 		st.FreeReports(slot)
 	}
 }
 
+// MarkTaken sets a mark that only a leader of release 0.5 reads.
 func (st *State) MarkTaken(c *command.MarkTaken) {
 	st.markTake(Taker{c.Take.Client, c.Take.Slot}, c.Take.Seq)
 }

@@ -23,6 +23,7 @@ type relocating struct {
 	end        uint64
 }
 
+// BeginRelocating comes before one bag's tuples leave for another priority.
 func (st *State) BeginRelocating() {
 	st.relocating = relocating{record: st.relocating.record, isRemoving: st.Version() >= wire.Version4}
 }

@@ -65,7 +65,8 @@ func (st *State) shardsOfPick(c *command.Take, pick *command.Pick) []uint32 {
 	return slices.Sorted(maps.Keys(shards))
 }
 
-// Ship is take for a shipment. A stand-in could belong on another shard than the picked tuples, so it is found first, and announced as they would be.
+// Ship runs the Take of a shipment. If the picked tuples have gone, the match that replaces them may belong on
+// another shard. So that match is found first, and announced in their place.
 func (st *State) Ship(c *command.Take, pick command.Pick) command.Outcome {
 	bag := st.Bag(c.Space, c.Area.At(pick.Priority), pick.Signature)
 	remains := func(span command.Span) bool {
@@ -110,6 +111,7 @@ func (st *State) postEnd(stage command.Stage, a AnnouncedRecord) command.Receipt
 	return st.outbox.PostUnawaited(base.Posted{Message: (&command.Announcement{Stage: stage, Shipment: a.Shipment}).Message(a.To.Shard, a.Space)})
 }
 
+// Abandon withdraws a shipment whose tuples will not leave.
 func (st *State) Abandon(c *command.Abandon) {
 	if c.Expecter == nil {
 		st.endShipment(c.Shipment, nil)
@@ -130,12 +132,14 @@ func (st *State) Shipments() (shipments []uint64) {
 	return slices.Compact(shipments)
 }
 
+// StageOf returns what an announcement says of its shipment.
 func StageOf(message *command.Message) command.Stage {
 	a, err := message.Announcement()
 	base.MustDecode(err)
 	return a.Stage
 }
 
+// EndsShipment reports whether a message completes or withdraws one.
 func EndsShipment(message *command.Message) bool {
 	return message.IsAnnouncement() && StageOf(message) != command.Coming
 }

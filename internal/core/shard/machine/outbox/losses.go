@@ -14,6 +14,7 @@ import (
 //
 // An outbox's positions stay as they are. The messages that it already has keep their numbers, since they may have arrived.
 
+// Renumber adds a term to the numbers of all later messages.
 func (st *State) Renumber(c *command.Renumber) {
 	loss := LossRecord{Term: c.Term}
 	for _, shard := range st.Destinations() {

@@ -48,17 +48,20 @@ func (st *State) outbox(shard uint32) *outbox {
 	return box
 }
 
+// Post appends a message to the outbox for its shard.
 func (st *State) Post(message command.Message) command.Receipt {
 	box := st.outbox(message.Shard)
 	box.messages = append(box.messages, base.Posted{Message: message})
 	return command.Receipt{Shard: message.Shard, Position: box.delivered + uint64(len(box.messages))}
 }
 
+// Posted returns a message that is still in its outbox. The pointer is valid until that outbox changes.
 func (st *State) Posted(receipt command.Receipt) *base.Posted {
 	box := st.byShard[receipt.Shard]
 	return &box.messages[receipt.Position-box.delivered-1]
 }
 
+// Trim drops the messages for a shard up to a position, since they have arrived.
 func (st *State) Trim(shard uint32, through uint64) {
 	box := st.outbox(shard)
 	if through <= box.delivered {

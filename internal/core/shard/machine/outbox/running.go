@@ -37,6 +37,7 @@ func (st *State) AsRunning(receipt command.Receipt) Running {
 	return Running{receipt, posted.Message.Space, len(posted.Message.Parcel), slices.Clone(posted.Jobs), posted.Bags}
 }
 
+// Arrived is Trim, but keeps a record of the messages that are still running at their receiver.
 func (st *State) Arrived(c *command.Arrived) {
 	box := st.outbox(c.To)
 	var running []Running

@@ -39,6 +39,7 @@ func (b *Budget) reserve(size, limit int64) bool {
 	return fits
 }
 
+// State is a replica's previews. It is not replicated, and changes no outcome.
 type State struct {
 	wiring
 

@@ -95,6 +95,7 @@ func (st *State) AddMark(c *command.Mark) {
 	st.marks = append(st.marks, k)
 }
 
+// Save returns the marks that still stand, for the ledger record.
 func (st *State) Save() (records []MarkRecord) {
 	for _, k := range st.marks {
 		if k.stamp+markMillis >= st.Stamp {
@@ -104,6 +105,7 @@ func (st *State) Save() (records []MarkRecord) {
 	return records
 }
 
+// Load restores what Save returned.
 func (st *State) Load(records []MarkRecord) {
 	for _, r := range records {
 		st.marks = append(st.marks, mark{r.Token, r.Former, r.Space, r.Stamp, wire.Area(r.Area), tuple.MustParsePattern(r.Pattern), r.Budget})

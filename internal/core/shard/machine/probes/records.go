@@ -6,6 +6,7 @@ package probes
 
 //msgp:tuple MarkRecord
 
+// MarkRecord is a saved mark.
 type MarkRecord struct {
 	Token, Former, Space, Stamp uint64
 	Area                        uint8

@@ -6,6 +6,7 @@ package replacements
 
 //msgp:tuple ReplacerRecord
 
+// ReplacerRecord counts the replacements of one pattern's matches in a bag.
 type ReplacerRecord struct {
 	Bag, Pattern string
 	Times        uint64

@@ -77,6 +77,7 @@ func (st *State) Count(space uint64, area wire.Area, pattern *tuple.Pattern) uin
 	return None + st.replacers.overlapping(space, pattern) + unlisted
 }
 
+// DropSpace forgets a space.
 func (st *State) DropSpace(space uint64) {
 	st.hashed.DropSpace(space)
 	st.replacers.dropSpace(space)

@@ -91,6 +91,7 @@ func (st *State) set(bag store.BagKey, list []returnedSpan) {
 	}
 }
 
+// DropSpace forgets a space.
 func (st *State) DropSpace(space uint64) {
 	for bag := range st.byBag {
 		if bag.Space() == space {
@@ -99,6 +100,7 @@ func (st *State) DropSpace(space uint64) {
 	}
 }
 
+// Save returns a copy of the lists, for the ledger record.
 func (st *State) Save() (records []Record) {
 	for _, bag := range slices.Sorted(maps.Keys(st.byBag)) {
 		records = append(records, Record{string(bag), slices.Clone(st.byBag[bag])})
@@ -106,6 +108,7 @@ func (st *State) Save() (records []Record) {
 	return records
 }
 
+// Load restores what Save returned.
 func (st *State) Load(records []Record) {
 	for _, record := range records {
 		st.set(store.BagKey(record.Bag), record.Spans)

@@ -55,6 +55,7 @@ func (st *State) Parts() []store.BagKey {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(st.parts)), func(bag store.BagKey) bool { return st.parts[bag].IsClosed })
 }
 
+// Obey applies a home's order to this shard's part, unless a later one has come.
 func (st *State) Obey(c *command.Obey) {
 	st.caps.Set(&command.SetCap{Bag: c.Bag, Cap: c.Cap})
 	if !st.Dropped(c.Space) && c.Epoch > st.Part(c.Space, c.Signature).Epoch {
@@ -62,6 +63,7 @@ func (st *State) Obey(c *command.Obey) {
 	}
 }
 
+// ClosePart closes a draining part if it is empty.
 func (st *State) ClosePart(c *command.ClosePart) {
 	bag := st.Bag(c.Space, wire.Waiting, c.Signature)
 	if part := st.parts[bag]; part.IsDraining() && st.kernel.HasDrained(bag) {
@@ -70,11 +72,13 @@ func (st *State) ClosePart(c *command.ClosePart) {
 	}
 }
 
+// DropSpace forgets a space.
 func (st *State) DropSpace(space uint64) {
 	delete(st.bySpace, space)
 	maps.DeleteFunc(st.parts, func(bag store.BagKey, _ Part) bool { return bag.Space() == space })
 }
 
+// PartRecords returns, in order, all the parts that this shard has had.
 func (st *State) PartRecords() (records []PartRecord) {
 	for _, bag := range slices.Sorted(maps.Keys(st.parts)) {
 		part := st.parts[bag]

@@ -13,6 +13,7 @@ import (
 // Respanned returns the Base of the last Respan, or zero.
 func (st *State) Respanned() uint64 { return st.respanned }
 
+// Respan makes spans and parts agree again after a recovery.
 func (st *State) Respan(c *command.Respan) {
 	if c.Base == st.respanned {
 		return
@@ -45,6 +46,7 @@ func (st *State) Respan(c *command.Respan) {
 	}
 }
 
+// HomeBags returns, in order, the wide bags whose home this is.
 func (st *State) HomeBags() (bags []command.Bag) {
 	for _, space := range st.WideSpaces() {
 		for _, span := range st.WideBags(space) {

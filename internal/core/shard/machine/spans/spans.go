@@ -81,6 +81,7 @@ func (st *State) putSpan(bag command.Bag, change func(span *command.WideBag, epo
 	st.bySpace[bag.Space] = s
 }
 
+// Widen makes a bag wide. Its span has only the home at first.
 func (st *State) Widen(c *command.Widen, _ *command.Decision) command.Outcome {
 	if st.Dropped(c.Space) {
 		return command.SpaceDropped()
@@ -91,7 +92,7 @@ func (st *State) Widen(c *command.Widen, _ *command.Decision) command.Outcome {
 	return command.Outcome{Status: command.Done}
 }
 
-// Enlist gives even a shard that has this order a new one, since a part that was to drain may have closed.
+// Enlist adds shards to a span with an order. One that has this order already gets it anew, since its part may have closed since.
 func (st *State) Enlist(c *command.Enlist) {
 	if st.Span(c.Space, c.Signature) == nil {
 		return
@@ -108,6 +109,7 @@ func (st *State) Enlist(c *command.Enlist) {
 	})
 }
 
+// Unlist takes a shard whose part has closed out of the span, unless it has had a later order.
 func (st *State) Unlist(c *command.Unlist) {
 	span := st.Span(c.Space, c.Signature)
 	if span == nil {

@@ -20,8 +20,8 @@ func (st *State) Removed() iter.Seq2[store.BagKey, uint64] { return maps.All(st.
 // FinishedIn returns how many of a bag's jobs have finished. It is for display only.
 func (st *State) FinishedIn(bag store.BagKey) uint64 { return st.finished[bag] }
 
-// TallyRemoval counts in every bag, since a keyed campaign may not have reached this shard yet.
-// It waits for version 2, so that all replicas keep the same count.
+// TallyRemoval counts tuples that have left a bag without a claim. It does so for any bag, since a keyed campaign may
+// not have had a job on this shard yet. It counts from version 2 on, so that all replicas agree.
 func (st *State) TallyRemoval(bag store.BagKey, count uint64) {
 	if st.Version() < wire.Version2 || bag.Area() == wire.Loading {
 		return

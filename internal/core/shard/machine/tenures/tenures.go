@@ -17,6 +17,7 @@ type State struct {
 	latest []command.Instant
 }
 
+// Begin starts to count the entries of a new leader.
 func (st *State) Begin(c *command.BeginTenure) {
 	tenures := st.latest
 	if n := len(tenures); n > 0 {
@@ -25,6 +26,7 @@ func (st *State) Begin(c *command.BeginTenure) {
 	st.latest = append(tenures[max(len(tenures)-limits.WatchedLeaders, 0):], command.Instant{Tenure: c.ID})
 }
 
+// CountEntry comes before each entry is applied.
 func (st *State) CountEntry() {
 	if n := len(st.latest); n > 0 {
 		st.latest[n-1].Entries++

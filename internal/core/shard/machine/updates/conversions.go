@@ -70,6 +70,7 @@ func (st *State) PartsWithInts(space uint64, u *wire.Update, fields uint64) (sha
 	return slices.Compact(shards)
 }
 
+// Convert gives floats to some of this shard's tuples, as one step of a conversion.
 func (st *State) Convert(c *command.Convert, _ *command.Decision) command.Outcome {
 	for i := range c.Orders {
 		st.spans.Obey(&c.Orders[i])
@@ -107,6 +108,7 @@ func (st *State) convertSpan(c *command.Convert, bag store.BagKey, span command.
 	return command.Outcome{Status: command.Done, Tuples: []byte(bag), Count: span.End}
 }
 
+// Converted ends a conversion, or gives a shard the part that its next step needs.
 func (st *State) Converted(c *command.Converted) {
 	switch {
 	case st.Dropped(c.Space):

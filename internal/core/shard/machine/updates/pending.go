@@ -90,8 +90,9 @@ func (st *State) pendingCopy(r *command.Request) *Pending {
 	return st.requests[keyOfRequest(r)]
 }
 
-// RunBesidePending is run for a command of a request that is pending. A cancel or a refusal ends an update that has not been sent.
-// That of any copy does, since the one that is pending may have no caller left. The leader serves the live ones again.
+// RunBesidePending handles a further command of a request whose update is pending. It calls run for a cancel or a refusal,
+// which ends the update unless a part has it already. Any copy of the request may do so, since the pending one may have
+// lost its caller. The leader then serves the remaining copies again.
 func (st *State) RunBesidePending(logged *command.Logged, run func() command.Outcome) command.Outcome {
 	r := command.RequestOf(logged.Command)
 	p := st.pendingCopy(r)

@@ -12,6 +12,7 @@ import (
 
 //msgp:tuple PendingRecord Pending Conversion tryRecord
 
+// PendingRecord is the queue of one family.
 type PendingRecord struct {
 	Bag     string
 	Updates []Pending

@@ -22,7 +22,8 @@ const triedBytes = limits.TupleBytes
 // deferredCode marks the undecided outcome of a trial that waits for room. No client sees it.
 const deferredCode = "deferred"
 
-// Resolve counts the updates that it has requeued.
+// Resolve runs each pending update here or assigns it to a part, by where the leader has found its match.
+// The outcome counts the updates that have gone to the end of their queue to wait for room.
 func (st *State) Resolve(c *command.Resolve, d *command.Decision) command.Outcome {
 	bag := store.NewBagKey(c.Space, wire.Waiting, c.Signature)
 	findings, isBusy := map[command.Sought]*command.Finding{}, map[uint32]bool{}
@@ -138,7 +139,7 @@ func (st *State) Tries(bag store.BagKey) map[uint32]*command.Try {
 	return tries
 }
 
-// Try leaves its outcomes for LastTry.
+// Try runs the updates that a home has sent to this part, once. LastTry returns their outcomes.
 func (st *State) Try(c *command.Try, d *command.Decision) command.Outcome {
 	if st.Dropped(c.Space) {
 		return command.SpaceDropped()
@@ -210,7 +211,7 @@ func (st *State) runTrials(c *command.Try, d *command.Decision) (outcomes []comm
 	return outcomes
 }
 
-// tryEffect gives up a sum that overflows, since the next add looks for its parked parts at the home.
+// tryEffect runs a finish's update on a part. A sum that overflows is removed and returned, so that the home parks it, where the next add looks.
 func (st *State) tryEffect(space uint64, u *wire.Update) command.Outcome {
 	outcome := command.Outcome{Status: st.update(space, u, nil, refuseOverflow).Status}
 	if outcome.Status == command.Refused {
@@ -221,7 +222,8 @@ func (st *State) tryEffect(space uint64, u *wire.Update) command.Outcome {
 	return outcome
 }
 
-// Tried sends the rest of a Try again if its shard first needed a part. It counts the updates that it has requeued.
+// Tried records a part's outcomes at the home. If that shard first needed a part of another bag, the rest is sent again.
+// The outcome is as for Resolve.
 func (st *State) Tried(c *command.Tried, _ *command.Decision) command.Outcome {
 	outcomes, again := c.Outcomes, uint64(0)
 	bag, isDeferred := store.NewBagKey(c.Space, wire.Waiting, c.Signature), map[*Pending]bool{}
@@ -261,6 +263,7 @@ func (st *State) Tried(c *command.Tried, _ *command.Decision) command.Outcome {
 	return st.requeueDeferred(bag, isDeferred)
 }
 
+// PutOff sends the updates that wait for room to the end of their queue.
 func (st *State) PutOff(c *command.PutOff) {
 	bag, isDeferred := store.NewBagKey(c.Space, wire.Waiting, c.Signature), map[*Pending]bool{}
 	for _, p := range st.Pending(bag) {
