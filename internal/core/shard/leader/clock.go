@@ -10,7 +10,7 @@ import (
 // clock, a new leader goes on from the last one, and an idle shard logs a clock that has left its calendar far behind.
 
 func (l *leader) keepClock() {
-	f, now := &l.upkeep.forgetting, l.term.Links.Clock.Now()
+	f, now := &l.forgetting, l.term.Links.Clock.Now()
 	if now > max(l.machine.Clock(), f.keptClock, l.term.WallMillis())+uint64(limits.StampLead.Milliseconds())/2 {
 		f.keptClock = now
 		l.proposeOwn(&command.Forget{}) // It forgets nothing.

@@ -99,7 +99,7 @@ func (l *leader) tellOfOverdue(c *call, source uint32) {
 
 // expectsMatch reports whether a shipment or a round of updates may bring a match.
 func (l *leader) expectsMatch(space uint64, pattern []byte) bool {
-	if len(l.updates.families) > 0 && l.mayCreate(space, tuple.MustParsePattern(pattern), l.updates.instants) {
+	if !l.rounds.IsIdle() && l.rounds.MayCreate(space, tuple.MustParsePattern(pattern), l.rounds.Instant()) {
 		return true
 	}
 	return slices.ContainsFunc(l.machine.ExpectedShipments(), func(e machine.Expected) bool {
@@ -153,4 +153,23 @@ func (l *leader) withdrawReminders() {
 		l.term.Links.Withdraw(reminder, nil)
 	}
 	l.expecting.reminders = nil
+}
+
+// awaitsCreation is rounds.Leader.DefersRecheck for a call without a match whose bags have no parts, so that no second round follows.
+// An update with Numbers may create its tuple in such a bag.
+func (l *leader) awaitsCreation(c *call) bool {
+	if l.rounds.IsIdle() || c.isSeek || !c.mayAwaitMatch() {
+		return false
+	}
+	if c.lastInstant == 0 {
+		c.lastInstant = l.rounds.Instant()
+	}
+	pattern := c.group.Pattern
+	hasParts := func(span command.WideBag) bool { return len(span.Parts) > 0 && pattern.Admits(span.Signature) }
+	if !l.rounds.MayCreate(c.Space, pattern, c.lastInstant) || slices.ContainsFunc(l.machine.WideBags(c.Space), hasParts) {
+		return false
+	}
+	l.rounds.NoteWaiters()
+	l.listExpecting(c.group)
+	return true
 }

@@ -5,11 +5,9 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/walks"
 	"github.com/shardline/shardline/internal/protocol/limits"
 )
-
-// searchTime is how long a move looks for further matches once it has one. Each batch costs several round trips.
-const searchTime = 100 * time.Millisecond
 
 // filling is the part of its batch that a queued move has found so far. It searches on until searchEnd.
 type filling struct {
@@ -28,7 +26,7 @@ func (l *leader) searchesOn(c *call, held *reservation, budget int) bool {
 		return false
 	}
 	if c.filling == nil {
-		c.filling, l.shipments.searching = &filling{searchEnd: l.now() + searchTime}, append(l.shipments.searching, c)
+		c.filling, l.shipments.searching = &filling{searchEnd: l.now() + walks.SearchTime}, append(l.shipments.searching, c)
 	}
 	if l.now() >= c.filling.searchEnd {
 		return false

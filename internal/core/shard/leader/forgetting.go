@@ -23,15 +23,12 @@ type forgetting struct {
 	keptClock uint64
 }
 
-// longStall is longer than an election or a restart takes.
-const longStall = time.Minute
-
 // noteLongStall keeps this round from forgetting, since a finish needs its record for as long as it waits.
-func (l *leader) noteLongStall() { l.upkeep.forgetting.sawLongStall = true }
+func (l *leader) noteLongStall() { l.forgetting.sawLongStall = true }
 
 func (l *leader) tickForgetting() {
 	l.keepClock()
-	f := &l.upkeep.forgetting
+	f := &l.forgetting
 	if l.now() >= f.dueAt {
 		l.forgetRecords()
 	}
@@ -42,13 +39,13 @@ func (l *leader) tickForgetting() {
 }
 
 func (l *leader) scheduleForgetting() {
-	l.upkeep.forgetting = forgetting{dueAt: l.now() + limits.CrowdedRecordAge, lastRound: l.term.Links.Clock.Now()}
+	l.forgetting = forgetting{dueAt: l.now() + limits.CrowdedRecordAge, lastRound: l.term.Links.Clock.Now()}
 }
 
 func (l *leader) forgetRecords() {
-	now, lastRound := l.term.Links.Clock.Now(), l.upkeep.forgetting.lastRound
+	now, lastRound := l.term.Links.Clock.Now(), l.forgetting.lastRound
 	ago := func(age time.Duration) uint64 { return min(lastRound, now-min(now, uint64(age.Milliseconds()))) }
-	mustWait := l.upkeep.forgetting.sawLongStall
+	mustWait := l.forgetting.sawLongStall
 	l.scheduleForgetting()
 	before, idleBefore := ago(limits.RecordAge), ago(limits.CrowdedRecordAge)
 	if before < l.host.startStamp { // the whole cluster may have been down, so that nobody could ask
@@ -57,7 +54,7 @@ func (l *leader) forgetRecords() {
 	// A taker gets its record long before it needs one, since it may be away in that round.
 	l.keepBlockedTakers(idleBefore)
 	if l.machine.Crowded() {
-		l.upkeep.forgetting.spill = command.Spill{Before: idleBefore, Parts: l.spillParts()}
+		l.forgetting.spill = command.Spill{Before: idleBefore, Parts: l.spillParts()}
 	}
 	if !mustWait && l.machine.Forgets(before) {
 		l.proposeOwn(&command.Forget{Before: before})

@@ -1,6 +1,11 @@
 package leader
 
-import "github.com/shardline/shardline/internal/core/shard/command"
+import (
+	"fmt"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
+)
 
 // handler is how a leader treats one kind of command. Each function is in the file of its
 // feature, and may be nil.
@@ -38,7 +43,6 @@ func init() {
 		// Takes
 		command.KindTake:        {describe: typed(l.describeTake), serve: l.serveTake, diskFull: typed(l.withholdMove), applied: l.takeApplied},
 		command.KindClose:       {serve: l.propose, diskFull: typed(l.withholdClose)},
-		command.KindUndo:        {serve: l.propose, applied: l.undoApplied},
 		command.KindAcknowledge: {serve: l.serveAcknowledge},
 		command.KindMarkTaken:   {serve: l.propose},
 		command.KindReportTaken: {serve: l.propose},
@@ -69,36 +73,19 @@ func init() {
 		command.KindRecheck:     {serve: l.confirm, confirmed: typed(l.recheck)},
 
 		// Reads of many tuples
-		command.KindCount:       {serve: l.confirm, confirmed: l.count},
-		command.KindScanColumns: {serve: l.confirm, confirmed: typed(l.scanColumns)},
-		command.KindScan:        {serve: l.confirm, confirmed: typed(l.scan)},
-		command.KindReaders:     {serve: typed(l.serveReaders)},
-		command.KindOpenView:    {applied: l.viewOpened},
-		command.KindDropView:    {applied: l.viewDropped},
-		command.KindTop:         {serve: l.confirm, confirmed: typed(l.top)},
-		command.KindHeld:        {serve: l.confirm, confirmed: l.queueHeld},
 		command.KindCheckLeader: {serve: l.confirm, confirmed: func(_ *leader, c *call) { c.Answer(command.Outcome{Status: command.Done}) }},
-		command.KindInspect:     {serve: l.confirm, confirmed: l.inspect},
 
 		// Finishes and their outboxes
 		command.KindSettle:  {describe: typed(l.describeSettle), serve: typed(l.serveSettle), diskFull: typed(l.withholdEffects), applied: l.settleApplied},
 		command.KindDeliver: {serve: l.serveDeliver, applied: l.deliverApplied},
 		command.KindStandby: {serve: typed(l.serveStandby)},
-		command.KindCarry:   {serve: typed(l.serveCarry)},
 
 		// Leases
-		command.KindRenew:     {serve: typed(l.serveRenew), confirmed: typed(l.answerRenew)},
-		command.KindHeartbeat: {serve: typed(l.serveHeartbeat)},
-		command.KindReport:    {serve: typed(l.serveReport), confirmed: l.answerReport},
-		command.KindHurry:     {serve: l.serveHurry},
-		command.KindStarved:   {serve: l.serveStarved},
-		command.KindAssign:    {applied: l.assignApplied},
-		command.KindExpire:    {applied: l.leaseCommandApplied},
-		command.KindElapse:    {applied: l.leaseCommandApplied},
+		command.KindHurry:   {serve: l.serveHurry},
+		command.KindStarved: {serve: l.serveStarved},
 
 		// Priorities, delays and moves
 		command.KindSupply:   {serve: l.serveUrgency},
-		command.KindPromote:  {applied: l.promoted},
 		command.KindStep:     {serve: typed(l.serveStep)},
 		command.KindScout:    {serve: l.confirm, confirmed: typed(l.scout)},
 		command.KindTurn:     {serve: l.grantTurn},
@@ -106,71 +93,25 @@ func init() {
 		command.KindAbandon:  {serve: l.propose},
 		command.KindArrivals: {serve: l.confirm, confirmed: l.awaitArrivals},
 
-		// Wide bags
-		command.KindWiden:      {serve: l.propose, applied: l.widened},
-		command.KindEnlist:     {serve: l.serveEnlist, applied: l.spansChanged},
-		command.KindUnlist:     {applied: l.spansChanged},
-		command.KindSpans:      {serve: typed(l.acceptSpans), confirmed: l.serveSpans},
-		command.KindObey:       {serve: typed(l.serveObey), applied: l.obeyed},
-		command.KindClosePart:  {applied: l.answerOrders},
-		command.KindRespan:     {applied: l.respanned},
-		command.KindPartReport: {serve: typed(l.servePartReport)},
-
 		// Updates of wide bags
-		command.KindSeek:    {serve: typed(l.acceptSeek)},
-		command.KindResolve: {applied: l.resolveApplied},
-		command.KindTry:     {serve: l.proposeEffects, diskFull: l.noteDiskFull, applied: l.tryApplied},
-		command.KindTried:   {applied: l.triedApplied},
-		command.KindPutOff:  {applied: l.putOffApplied},
-
-		// Ints and floats
-		command.KindConvert:   {serve: l.serveConvert},
-		command.KindConverted: {applied: l.widened},
-		command.KindTopOfEach: {serve: l.confirm, confirmed: typed(l.topOfEach)},
+		command.KindSeek: {serve: typed(l.acceptSeek)},
+		command.KindTry:  {serve: l.proposeEffects, diskFull: l.noteDiskFull, applied: l.tryApplied},
 
 		// Running messages
 		command.KindAwaitRuns: {serve: l.confirm, confirmed: l.serveAwaitRuns},
-		command.KindCarryOn:   {serve: typed(l.serveCarryOn)},
 
 		// Quotas
 		command.KindMeasure:  {serve: l.confirm, confirmed: typed(l.answerMeasure)},
 		command.KindFindTake: {serve: l.confirm, confirmed: typed(l.findTake)},
 		command.KindBooking:  {serve: typed(l.serveBooking), confirmed: typed(l.bookingConfirmed), applied: l.bookingApplied},
 		// Large values
-		command.KindBeginPut:    {serve: l.propose, diskFull: typed(l.withholdPut)},
-		command.KindPutPiece:    {serve: l.propose, diskFull: l.refuseForRoom},
-		command.KindSealPut:     {serve: l.serveSealPut},
-		command.KindDeleteValue: {serve: l.propose},
-		command.KindDropPieces:  {serve: l.propose},
-		command.KindEndPuts:     {applied: l.putsEnded},
-		command.KindTouchPut:    {serve: typed(l.serveTouchPut)},
-		command.KindPutWaits:    {serve: typed(l.servePutWaits)},
-		command.KindListStuck:   {serve: typed(l.serveListStuck)},
-		command.KindGiveBack:    {serve: l.propose, applied: l.beginRationing},
-		command.KindGetPiece:    {serve: l.confirm, confirmed: typed(l.getPiece)},
-		command.KindGetState:    {serve: l.confirm, confirmed: typed(l.getState)},
-		command.KindListValues:  {serve: l.confirm, confirmed: typed(l.listValues)},
-		command.KindMendValues:  {serve: l.propose},
-		command.KindCheckPieces: {serve: l.acceptCheck, confirmed: typed(l.answerCheckPieces)},
-		command.KindCheckValues: {serve: l.acceptCheck, confirmed: typed(l.answerCheckValues)},
+		command.KindGetState: {serve: l.confirm, confirmed: typed(l.getState)},
 
 		// Stages
 		command.KindNoteStage:    {serve: typed(l.serveNoteStage)},
 		command.KindAskStage:     {serve: l.confirm, confirmed: l.answerStage},
 		command.KindFindOpenJobs: {serve: l.confirm, confirmed: l.findOpenJobs},
 
-		// Watches
-		command.KindFollow: {serve: l.confirm, confirmed: l.follow},
-
-		command.KindFollowNumbers: {serve: l.confirm, confirmed: l.follow},
-
-		command.KindBeginTenure: {applied: l.tenureBegun},
-
-		// Caps
-		command.KindDescribe:  {serve: l.confirm, confirmed: typed(l.describeBag)},
-		command.KindSetCap:    {serve: typed(l.serveSetCap), applied: l.capSet},
-		command.KindBarClaims: {serve: l.propose},
-		command.KindTrim:      {applied: l.trimApplied},
 		// Paused bags
 		command.KindPause:      {serve: typed(l.servePause)},
 		command.KindReserveJob: {serve: typed(l.serveReserveJob)},
@@ -180,11 +121,32 @@ func init() {
 		command.KindKeep: {serve: l.propose},
 		command.KindDrop: {serve: l.propose, applied: l.dropApplied},
 	}
+	installFeatures()
 }
 
 // run does nothing if the action is nil.
 func (l *leader) run(a action, c *call) {
 	if a != nil {
 		a(l, c)
+	}
+}
+
+// install adds a feature's rows to the table. of returns a leader's instance of the feature.
+func install[F any](rows kernel.Handlers[F], of func(*leader) F) {
+	adapt := func(f func(F, *kernel.Call)) action {
+		if f == nil {
+			return nil
+		}
+		return func(l *leader, c *call) { f(of(l), &c.Call) }
+	}
+	for kind, row := range rows {
+		h := &handlers[kind]
+		if h.serve != nil || h.applied != nil {
+			panic(fmt.Sprintf("command %d has two handlers", kind))
+		}
+		h.serve, h.confirmed, h.diskFull = adapt(row.Serve), adapt(row.Confirmed), adapt(row.DiskFull)
+		if row.Applied != nil {
+			h.applied = func(l *leader, c *call, r result) { row.Applied(of(l), &c.Call, r.outcome) }
+		}
 	}
 }

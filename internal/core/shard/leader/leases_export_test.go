@@ -1,4 +1,4 @@
 package leader
 
 // Timers counts those of the first leader.
-func (h *Host) Timers() int { return len(h.leaders[0].leases.timers) }
+func (h *Host) Timers() int { return h.leaders[0].leases.Timers() }

@@ -89,7 +89,7 @@ func (l *leader) propose(c *call) {
 		l.withholdForQuota(c)
 		l.withholdSavesForQuota(c)
 	}
-	if l.term.DiskFull(l.shard) || l.isRationed(c) {
+	if l.term.DiskFull(l.shard) || l.values.IsRationed(&c.Call) {
 		l.run(handlers[c.Kind].diskFull, c)
 	}
 	l.reachVersion(max(command.VersionOf(c.Encoded), command.Needs(c.Command)))
@@ -199,15 +199,15 @@ func (l *leader) apply(data []byte) {
 	l.machine.Enter(data)
 	l.prefetch(calls)
 	for _, c := range calls {
-		notice, insertedBefore := l.takeNotice(c), l.delays.insertedBytes
-		l.widening.applying = c
+		notice, insertedBefore := l.takeNotice(c), l.insertedBytes
+		l.applying = &c.Call
 		outcome, others := l.machine.Execute(&c.Logged)
-		l.widening.applying = nil
+		l.applying = nil
 		if l.machine.Failed() {
 			return
 		}
 		l.host.lent.noteOutcome(c, &outcome)
-		l.delays.countCopies(c, l.delays.insertedBytes-insertedBefore, &outcome, others)
+		l.delays.CountCopies(&c.Call, l.insertedBytes-insertedBefore, &outcome, others)
 		l.applied(c, &outcome, others)
 		l.releaseReads(notice)
 	}
@@ -294,3 +294,11 @@ func (t termLog) EndEntry()                              { t.l.log.endEntry() }
 func (t termLog) Confirm(c *kernel.Call)                 { t.l.confirm(callOf(c)) }
 func (t termLog) ServeConfirmed(c *kernel.Call)          { t.l.serveConfirmed(callOf(c)) }
 func (t termLog) MarkDirty()                             { t.l.markDirty() }
+
+// standstill is how long entries have been in flight without one being applied.
+func (g *log) standstill(now time.Duration) time.Duration {
+	if len(g.inFlight) == 0 {
+		return 0
+	}
+	return now - g.movedAt
+}

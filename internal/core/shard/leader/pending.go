@@ -4,16 +4,12 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // updates is what waits for the pending updates of wide bags (machine/pending.go).
 type updates struct {
-	families map[store.BagKey]*family
-	creations
 	pendingRoom
-	conversions conversions
 	// requests are the calls whose request is pending. runs wait for messages that are running here.
 	requests []waitingCall
 	runs     []*call
@@ -36,7 +32,7 @@ func (l *leader) confirmDelivery(c *call, outcome command.Outcome) {
 	}
 	running := l.machine.RunningFrom(c.Command.(*command.Deliver).From)
 	stored, _ := slices.BinarySearch(running, outcome.Count+1)
-	l.answerWrite(c, &command.Answer{Outcome: outcome, Claims: running[:stored]})
+	l.delays.AnswerWrite(&c.Call, &command.Answer{Outcome: outcome, Claims: running[:stored]})
 }
 
 // followPending goes on with the calls whose updates are no longer pending.
@@ -81,4 +77,46 @@ func (l *leader) tryApplied(c *call, r result) {
 		c.explainRefusals(answer.Others)
 	}
 	c.Reply(&answer)
+}
+
+func (l *leader) serveAwaitRuns(c *call) {
+	if !l.answersRuns(c) {
+		c.Ticket.Await(c)
+		l.updates.runs = append(l.updates.runs, c)
+	}
+}
+
+func (l *leader) answersRuns(c *call) bool {
+	if c.Withdrawn {
+		c.Answer(command.Outcome{Status: command.Cancelled})
+		return true
+	}
+	asked := c.Command.(*command.AwaitRuns)
+	numbers := l.machine.RunningFrom(asked.From)
+	hasAnyEnded := slices.ContainsFunc(asked.Numbers, func(number uint64) bool {
+		_, isRunning := slices.BinarySearch(numbers, number)
+		return !isRunning
+	})
+	if hasAnyEnded {
+		c.Reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Claims: numbers})
+	}
+	return hasAnyEnded
+}
+
+// serveDeliver turns messages away near a full disk. Their finishes wait meanwhile. The leading ones that need no room pass.
+func (l *leader) serveDeliver(c *call) {
+	if l.term.DiskFull(l.shard) {
+		part := l.machine.WithoutNeedOfRoom(c.Command.(*command.Deliver))
+		if part == nil {
+			c.Answer(command.Outcome{Status: command.Missed})
+			return
+		}
+		c.Become(part)
+	}
+	l.proposeEffects(c)
+}
+
+func (l *leader) deliverApplied(c *call, r result) {
+	l.wakeExpecting()
+	l.confirmDelivery(c, r.outcome)
 }

@@ -115,23 +115,12 @@ func (l *leader) tellOfLongWaits() {
 // crowdedHomes returns the shards on which a Settle's updates would add to too many pending ones.
 func (l *leader) crowdedHomes(settle *command.Settle) (shards []uint32) {
 	for i := range settle.Messages {
-		if m := &settle.Messages[i]; l.runningBytes(m.Shard, m.Space) >= runningBytes && l.machine.HasUpdates(m) {
+		if m := &settle.Messages[i]; l.outbox.RunningBytes(m.Shard, m.Space) >= runningBytes && l.machine.HasUpdates(m) {
 			shards = append(shards, m.Shard)
 		}
 	}
-	if l.machine.PendingBytes() >= pendingBytes && l.runningBytes(l.shard, settle.Space()) > 0 && l.machine.UpdatesWideBag(settle) {
+	if l.machine.PendingBytes() >= pendingBytes && l.outbox.RunningBytes(l.shard, settle.Space()) > 0 && l.machine.UpdatesWideBag(settle) {
 		shards = append(shards, l.shard)
 	}
 	return shards
-}
-
-func (l *leader) runningBytes(shard uint32, space uint64) (bytes int) {
-	if c := l.senders.byShard[shard]; c != nil {
-		for i := range c.running.messages {
-			if m := &c.running.messages[i]; m.Space == space {
-				bytes += m.Bytes + len(m.Jobs)
-			}
-		}
-	}
-	return bytes
 }

@@ -43,7 +43,7 @@ func (q *quota) notePosted(out *command.Out, receipts []command.Receipt) {
 // noteMoved counts the messages of a move, with any others that are not counted yet.
 func (l *leader) noteMoved(q *quota, receipts []command.Receipt) {
 	for _, receipt := range receipts {
-		counted := l.sender(receipt.Shard).arrived
+		counted := l.outbox.ArrivedOn(receipt.Shard)
 		for _, p := range q.posted {
 			if p.Shard == receipt.Shard {
 				counted = max(counted, p.Position)
@@ -67,7 +67,7 @@ func (l *leader) inheritPosted(q *quota) {
 func (l *leader) arrivedBytes(q *quota) (bytes int64) {
 	for i := range q.posted {
 		p := &q.posted[i]
-		if p.arrivedAt == 0 && l.sender(p.Shard).arrived >= p.Position {
+		if p.arrivedAt == 0 && l.outbox.ArrivedOn(p.Shard) >= p.Position {
 			p.arrivedAt = l.now()
 		}
 		if p.arrivedAt != 0 {
@@ -91,7 +91,7 @@ func (l *leader) askReceivers(q *quota) {
 }
 
 func (l *leader) askReceiver(shard uint32) {
-	all, view, arrived := &l.quotas, l.quotas.view, l.sender(shard).arrived
+	all, view, arrived := &l.quotas, l.quotas.view, l.outbox.ArrivedOn(shard)
 	if all.asking == nil {
 		all.asking = map[uint32]*link.Call{}
 	}

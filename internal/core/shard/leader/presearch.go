@@ -47,7 +47,7 @@ func (l *leader) proposeEffects(c *call) {
 			l.propose(c)
 		}
 	case c.preSearches > 0:
-		l.pauseForSearch(c)
+		l.leases.PauseForSearch(&c.Call)
 	default:
 		l.proposeSettle(c)
 	}

@@ -77,9 +77,9 @@ func (l *leader) refuseWaiters(space uint64) {
 
 func (l *leader) dropApplied(c *call, r result) {
 	l.refuseWaiters(c.Space)
-	l.followings.each((*following).wake)
-	l.forgetSpans(c.Space)
+	l.walks.WakeFollowings()
+	l.wide.ForgetSpans(c.Space)
 	l.followPending()
-	l.leases.wakeAll() // See dropTimer.
+	l.leases.WakeAll() // The timers of its claims are still there.
 	c.Answer(r.outcome)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/inspect"
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -122,7 +123,7 @@ func isExemptFromQuota(out *command.Out) bool {
 	return out.Area == wire.Loading && !slices.ContainsFunc(out.Parcel.Runs, func(run command.Run) bool { return beginsLoad.Matches(tuple.FirstRow(run.Tuples)) })
 }
 
-var beginsLoad = tuple.MustParsePattern(loadMarkers.Pattern())
+var beginsLoad = tuple.MustParsePattern(inspect.LoadMarkers.Pattern())
 
 // serveWithinQuota serves a call that has just arrived, once its space has room for it.
 func (l *leader) serveWithinQuota(c *call) {

@@ -14,8 +14,7 @@ import (
 // serveConfirmed answers a call that has passed the read barrier.
 func (l *leader) serveConfirmed(c *call) {
 	switch {
-	case l.respanning.isPending:
-		l.respanning.reads = append(l.respanning.reads, c)
+	case l.wide.HoldsRead(&c.Call):
 	case c.follows != nil && !c.follows.isApplied:
 		c.follows.reads = append(c.follows.reads, c)
 	case c.Kind == command.KindTake:
@@ -250,7 +249,7 @@ func (l *leader) markLasts(c *call) bool {
 // recheck is round two of an open probe. Any match would have answered the watch and
 // erased its mark, so if either is left, there has been none since it was told Dry.
 func (l *leader) recheck(c *call, asked *command.Recheck) {
-	if pattern := l.standingWatch(asked.Token); pattern == nil || !l.defersRecheck(c, pattern) {
+	if pattern := l.standingWatch(asked.Token); pattern == nil || !l.rounds.DefersRecheck(&c.Call, pattern) {
 		l.answerRecheck(c)
 	}
 }

@@ -23,7 +23,7 @@ func (l *leader) getState(c *call, asked *command.GetState) {
 	case saved.IsPut():
 		c.Reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: wire.Append(nil, new(saves.ValueOf(saved)))})
 	default:
-		l.withRecord(c, saves.StateKey(saved), func(state []byte) { c.Answer(command.Outcome{Status: command.Done, Tuples: state}) })
+		l.values.WithRecord(&c.Call, saves.StateKey(saved), func(state []byte) { c.Answer(command.Outcome{Status: command.Done, Tuples: state}) })
 	}
 }
 

@@ -26,7 +26,7 @@ func (l *leader) followSettings() {
 		return
 	}
 	s.view = view
-	l.followCaps(view)
+	l.caps.FollowCaps(view)
 	l.followPauses()
 	l.followQuotas()
 	l.serveEarlyCalls()
@@ -85,4 +85,10 @@ func (c *call) allowWithdrawal() {
 	if c.Kind == command.KindUpdate && !c.holdsRoomOnly || c.Kind == command.KindShip || c.Kind == command.KindTake || c.Kind == command.KindReserveJob {
 		c.Ticket.Await(c)
 	}
+}
+
+func (l *leader) startSettings() {
+	l.followQuotas()
+	l.inheritSettings()
+	l.inheritPauses()
 }

@@ -24,8 +24,9 @@ type shipping struct {
 	// awaited are the messages that it has waited for since announcedAt.
 	awaited     []command.Receipt
 	announcedAt time.Duration
-	// toldOf is the stalled sender that its gateway knows of, or nil.
-	toldOf *sender
+	// toldOf is the stalled target that its gateway knows of, if hasTold is set.
+	toldOf  uint32
+	hasTold bool
 	// held keeps its tuples, since others might belong on other shards. It may be nil.
 	held *reservation
 }
@@ -86,7 +87,7 @@ func (l *leader) awaitsAnnouncements(c *call, outcome *command.Outcome) bool {
 	l.shipments.takes[s.shipment] = c
 	delete(l.shipments.abandoned, s.shipment)
 	for _, receipt := range s.awaited {
-		l.markDue(l.sender(receipt.Shard))
+		l.outbox.Send(receipt.Shard)
 	}
 	l.shipments.waiting = append(l.shipments.waiting, c)
 	return true
@@ -107,19 +108,20 @@ func (l *leader) followShipments() {
 func (l *leader) followShipment(c *call) (stopsWaiting bool) {
 	s := c.shipping
 	var isOnItsWay, isFull, isDown bool
-	var stalled *sender
+	var stalled uint32
+	var isStalled bool
 	for _, receipt := range s.awaited {
-		if to := l.sender(receipt.Shard); to.arrived < receipt.Position {
-			isOnItsWay, isFull, isDown = true, isFull || to.isFull, isDown || l.countsAsDown(to, s)
-			if to.stall.on {
-				stalled = to
+		if to := l.outbox.Receiver(receipt.Shard); to.Arrived < receipt.Position {
+			isOnItsWay, isFull, isDown = true, isFull || to.IsFull, isDown || l.countsAsDown(to.Outage, s)
+			if to.IsStalled {
+				stalled, isStalled = receipt.Shard, true
 			}
 		}
 	}
-	if stalled != nil && stalled != s.toldOf { // so that its gateway tries to carry the announcement
-		c.Ticket.AnswerStalled(stalled.shard)
+	if isStalled && (!s.hasTold || stalled != s.toldOf) { // Its gateway then tries to carry the announcement.
+		c.Ticket.AnswerStalled(stalled)
 	}
-	s.toldOf = stalled
+	s.toldOf, s.hasTold = stalled, isStalled
 	if isDown && l.shipments.takes[s.shipment] != nil { // It must not keep takers waiting, nor the probes of the other targets.
 		s.outages++
 		l.stopShipping(c)
@@ -137,7 +139,7 @@ func (l *leader) followShipment(c *call) (stopsWaiting bool) {
 		return false
 	default:
 		for _, receipt := range s.awaited {
-			l.logArrivals(l.sender(receipt.Shard))
+			l.outbox.LogArrivalsOn(receipt.Shard)
 		}
 		l.shipOn(c)
 	}
@@ -146,11 +148,7 @@ func (l *leader) followShipment(c *call) (stopsWaiting bool) {
 
 // countsAsDown reports whether a target has lately been silent, or has stored nothing that it was sent. One that is only
 // slow does neither. The patience doubles with each outage, since a gateway may be carrying what this node cannot deliver.
-func (l *leader) countsAsDown(to *sender, s *shipping) bool {
-	outage := l.term.Links.Silence(to.shard)
-	if to.stall.isRefused {
-		outage = l.now() - to.stall.since
-	}
+func (l *leader) countsAsDown(outage time.Duration, s *shipping) bool {
 	return min(outage, l.now()-s.announcedAt) >= kernel.StalledAfter*l.term.Links.View().TimeoutScale()<<min(s.outages, mostDoublings)
 }
 

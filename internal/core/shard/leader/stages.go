@@ -32,13 +32,3 @@ func (l *leader) findOpenJobs(c *call) {
 		c.Answer(command.Outcome{Status: command.None})
 	}
 }
-
-// addPast completes the last answer of a count, if that has no match. A count does not ask the shards that a bag has left.
-func (l *leader) addPast(answer *command.Answer, space uint64, pattern *tuple.Pattern) {
-	if answer.Outcome.Count+answer.Claimed+answer.Delayed+answer.Parked > 0 {
-		return
-	}
-	if answer.Past = l.machine.Past(space, pattern); l.machine.HasShrunk(space, pattern) {
-		answer.Past = max(answer.Past, wire.PastUnknown)
-	}
-}

@@ -7,7 +7,9 @@ import (
 
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -85,42 +87,48 @@ func (c *call) explainRefusals(outcomes []command.Outcome) {
 	}
 }
 
-// hasRoomToCreate reports whether a round's finding may be logged. If a client's update would create a tuple, a copy of
-// it first asks for the room. A refusal of that copy ends the update.
-func (l *leader) hasRoomToCreate(f *family, r *round) bool {
+// creators hold room for the tuples that a wide bag's pending updates may create, by their requests.
+type creators struct {
+	leader *leader
+	bag    store.BagKey
+	calls  map[*command.Request]*call
+}
+
+// Ask implements rounds.Creators. A copy of the update asks for the room, and a refusal of that copy ends the update.
+func (f *creators) Ask(sought command.Sought) (creator *command.Request, hasRoom bool) {
+	l := f.leader
 	q := l.quotas.bySpace[f.bag.Space()]
-	if q == nil || !r.IsNone {
-		return true
+	if q == nil {
+		return nil, true
 	}
 	queue := l.machine.Pending(f.bag)
-	at := slices.IndexFunc(queue, func(p *machine.Pending) bool { return p.Sought == r.Sought && len(p.Update.Initial) > 0 })
+	at := slices.IndexFunc(queue, func(p *machine.Pending) bool { return p.Sought == sought && len(p.Update.Initial) > 0 })
 	if at < 0 || queue[at].Request == nil || l.machine.Decided(queue[at].Request).Status != command.Undecided {
-		return true
+		return nil, true
 	}
 	p := queue[at]
-	c := f.creators[p.Request]
-	if r.creator = p.Request; c == nil {
+	c := f.calls[p.Request]
+	if c == nil {
 		c = l.newCall(&command.Update{Request: *p.Request, Update: p.Update})
-		c.holdsRoomOnly, f.creators[p.Request] = true, c
+		c.holdsRoomOnly, f.calls[p.Request] = true, c
 		l.admitsAtOnce(c, q, command.MostGrowth(&p.Update))
 	}
-	return c.quota != nil || len(q.waiting) > 0 && l.goesOnWithoutRoom(q.waiting[0].since)
+	return p.Request, c.quota != nil || len(q.waiting) > 0 && l.goesOnWithoutRoom(q.waiting[0].since)
 }
 
-// useCreators gives a Resolve the room that the creators of its rounds have got.
-func (l *leader) useCreators(c *call, f *family) {
-	q := l.quotas.bySpace[c.Space]
-	for _, r := range f.rounds {
-		if creator := f.creators[r.creator]; creator != nil && q != nil && creator.quota == q && r.resolve == c.Command {
-			c.quota, c.quotaBytes = q, c.quotaBytes+creator.quotaBytes
-			delete(f.creators, r.creator)
-		}
+// Spend implements rounds.Creators.
+func (f *creators) Spend(resolve *kernel.Call, request *command.Request) {
+	c, q := callOf(resolve), f.leader.quotas.bySpace[resolve.Space]
+	if creator := f.calls[request]; creator != nil && q != nil && creator.quota == q {
+		c.quota, c.quotaBytes = q, c.quotaBytes+creator.quotaBytes
+		delete(f.calls, request)
 	}
 }
 
-// endCreators gives back the room of the updates that are no longer pending.
-func (l *leader) endCreators(f *family) {
-	maps.DeleteFunc(f.creators, func(_ *command.Request, c *call) bool {
+// ReleaseEnded gives back the room of the updates that are no longer pending.
+func (f *creators) ReleaseEnded() {
+	l := f.leader
+	maps.DeleteFunc(f.calls, func(_ *command.Request, c *call) bool {
 		if c.Withdrawn = l.quotas.bySpace[c.Space] == nil || !l.machine.IsPending(c.Request()) || c.refusal != ""; c.Withdrawn {
 			c.returnRoom()
 		}

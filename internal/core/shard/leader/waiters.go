@@ -270,16 +270,13 @@ func (w *waiters) eachSelective(class *class, batch []byte, visit matchVisitor) 
 	}
 }
 
-// trackedBags bounds the bags whose writes are counted for display.
-var trackedBags = threshold.Of(1024, 2)
-
 // inserted sees every tuple that the machine stores.
 func (l *leader) inserted(bag store.BagKey, first uint64, count int, batch []byte) {
 	l.inserts += uint64(count)
-	l.delays.insertedBytes += len(batch)
+	l.insertedBytes += len(batch)
 	l.host.Stats.Inserts += uint64(count)
 	l.noteWritten(bag, count)
-	l.tellInserted(bag, first, count)
+	l.walks.TellInserted(bag, first, count)
 	if bag.Area() == wire.Delayed {
 		l.noteDelayed(bag, first, batch)
 	}
@@ -288,13 +285,8 @@ func (l *leader) inserted(bag store.BagKey, first uint64, count int, batch []byt
 
 // noteWritten also sees the tuples that a cap keeps out, since they make their bag as busy as any.
 func (l *leader) noteWritten(bag store.BagKey, count int) {
-	if len(l.written) >= trackedBags {
-		clear(l.written)
-	}
-	if len(bag) <= reportedBytes {
-		l.written[bag.At(0)] += uint64(count)
-	}
-	l.noteInflow(bag, uint64(count))
+	l.inspect.CountWritten(bag, count)
+	l.wide.NoteInflow(l.applying, bag, uint64(count))
 }
 
 // announce tells the waiters of tuples that are new or free again. They are at or

@@ -20,40 +20,41 @@ var leaderBugs = []Bug{
 	},
 	{
 		Name:   "finish-acknowledged-before-delivery",
-		edits:  []edit{{"internal/core/shard/leader/senders.go", "case c.arrived < position:", "case false:"}},
+		edits:  []edit{{"internal/core/shard/leader/outbox/senders.go", "case c.arrived < position:", "case false:"}},
 		faults: "", flags: []string{"--workloads=campaign,contests"}, breaks: []verdict.Promise{verdict.Linearizable, verdict.OneResult},
 	},
 	{
 		// The claim stands when the finish is proposed, but a release may be ahead of it in the log.
 		Name: "results-sent-before-the-finish-commits",
 		edits: []edit{{"internal/core/shard/leader/settle.go", "func (l *leader) proposeSettle(c *call) {", `func (l *leader) proposeSettle(c *call) {
-			if s := c.settle(); len(s.Messages) > 0 && l.machine.Claim(s.Claims[0]) != nil && !l.timerOf(s.Claims[0]).expiring {
+			if s := c.settle(); len(s.Messages) > 0 && l.machine.Claim(s.Claims[0]) != nil && !l.leases.IsExpiring(s.Claims[0]) {
 				opened, _ := new(command.Opener).Open(&s.Messages[0])
 				request := command.Request{Space: c.Space, Client: l.term.Env.Random() | 1, Seq: 1, Stamp: s.Requests[0].Stamp}
 				l.term.Links.Call(s.Messages[0].Shard, &command.Out{Request: request, Parcel: *opened}, func(*command.Answer) { l.proposeSettle(c) })
 				c.Encoded, s.Shares, s.Messages = nil, nil, s.Messages[1:]
 				return
-			}`}},
+			}`},
+			{leaderDir + "leases/leases.go", "func anyBag(", "func (l *Leader) IsExpiring(secret uint64) bool { return l.timerOf(secret).expiring }\nfunc anyBag("}},
 		faults: "", flags: []string{"--workloads=campaign,contests"}, breaks: []verdict.Promise{verdict.OneResult},
 	},
 	{
 		Name:   "renewal-ignored",
-		edits:  []edit{{"internal/core/shard/leader/leases.go", "\tl.restartTimer(t, l.now())\n\tt.noted", "\tt.noted"}},
+		edits:  []edit{{"internal/core/shard/leader/leases/leases.go", "\tl.restartTimer(t, l.Now())\n\tt.noted", "\tt.noted"}},
 		faults: "", flags: []string{"--workloads=campaign,histories"}, breaks: []verdict.Promise{verdict.FullLease, verdict.Linearizable},
 	},
 	{
 		Name:   "scan-parts-overlap",
-		edits:  []edit{{"internal/core/shard/leader/scan.go", "p.cursorOf(from, from+stride)", "p.cursorOf(from, from+stride+1)"}},
+		edits:  []edit{{"internal/core/shard/leader/walks/scan.go", "p.cursorOf(from, from+stride)", "p.cursorOf(from, from+stride+1)"}},
 		faults: "", flags: []string{"--workloads=scans"}, breaks: []verdict.Promise{verdict.Once},
 	},
 	{
 		Name:   "column-scan-drops-a-tuple",
-		edits:  []edit{{"internal/core/shard/leader/scan.go", "CopyMixed(bag, span,", "CopyMixed(bag, command.Span{First: span.First, End: max(span.End-1, span.First+1)},"}},
+		edits:  []edit{{"internal/core/shard/leader/walks/scan.go", "CopyMixed(bag, span,", "CopyMixed(bag, command.Span{First: span.First, End: max(span.End-1, span.First+1)},"}},
 		faults: "", flags: []string{"--workloads=columns"}, breaks: []verdict.Promise{verdict.Durable},
 	},
 	{
 		Name:   "scan-parts-leave-a-gap",
-		edits:  []edit{{"internal/core/shard/leader/scan.go", "p.cursorOf(from, from+stride)", "p.cursorOf(from, from+max(stride-1, 1))"}},
+		edits:  []edit{{"internal/core/shard/leader/walks/scan.go", "p.cursorOf(from, from+stride)", "p.cursorOf(from, from+max(stride-1, 1))"}},
 		faults: "", flags: []string{"--workloads=scans"}, breaks: []verdict.Promise{verdict.Durable},
 	},
 	{

@@ -7,11 +7,11 @@ var loadBugs = []Bug{
 	{
 		Name: "list-of-bags-holds-the-loop",
 		edits: []edit{
-			{"internal/core/shard/leader/inspect.go", "import (", "import (\nplanted \"time\""},
-			{"internal/core/shard/leader/inspect.go", "x := new(inspection)", "x := new(inspection)\nif l.shard == 0 && hasCounted && !hasStalled {\nhasStalled = true\nplanted.Sleep(4 * planted.Second)\n}"},
+			{"internal/core/shard/leader/inspect/inspect.go", "import (", "import (\nplanted \"time\""},
+			{"internal/core/shard/leader/inspect/inspect.go", "x := new(inspection)", "x := new(inspection)\nif l.Shard == 0 && kernel.HasCounted && !kernel.HasStalled {\nkernel.HasStalled = true\nplanted.Sleep(4 * planted.Second)\n}"},
 			// It stalls only once and beside the greedy clients' counts, since the metrics that count the elections list the bags too.
-			{"internal/core/shard/leader/inspect.go", "var rowCost =", "var hasCounted, hasStalled bool\nvar rowCost ="},
-			{"internal/core/shard/leader/count.go", "queue := l.term.QueueSearch", "queue := l.term.QueueSearch\nhasCounted = true"},
+			{"internal/core/shard/leader/kernel/budget.go", "var LookUpCost =", "var HasCounted, HasStalled bool\nvar LookUpCost ="},
+			{"internal/core/shard/leader/walks/count.go", "queue := l.QueueSearch", "queue := l.QueueSearch\nkernel.HasCounted = true"},
 		},
 		faults: "greedy-clients", flags: []string{"--hold=12s", "--workloads=relay", "--shards=16"}, breaks: []verdict.Promise{verdict.NoElection},
 	},

@@ -11,7 +11,7 @@ var (
 		{gatewayDir + "stock/tours.go", "s.passEmptyShards()\n", ""},
 		{gatewayDir + "stock/tours.go", "ok && s.room.Links.Silence(shard) < stockLife", "ok"},
 	}
-	untoldStalls = []edit{{"internal/core/shard/leader/stalls.go", "case lasted >= longStall:", "case true:\ncase lasted >= longStall:"}}
+	untoldStalls = []edit{{"internal/core/shard/leader/outbox/stalls.go", "case lasted >= longStall:", "case true:\ncase lasted >= longStall:"}}
 )
 
 // outageBugs let a shard that is down hold up the others.
@@ -26,7 +26,7 @@ var outageBugs = []Bug{
 		test: goTest{scenarios, "TestFinishesThatWaitForOneShardHoldUpNoOther", "have held up a healthy shard"},
 	},
 	{
-		Name: "merged-finishes-stand-by-together", edits: []edit{{"internal/core/shard/leader/stalls.go", "len(settle.Requests) > 1", "false"}},
+		Name: "merged-finishes-stand-by-together", edits: []edit{{"internal/core/shard/leader/standby.go", "len(settle.Requests) > 1", "false"}},
 		test: goTest{simulation, "TestAFinishDoesNotWaitForTheLastJobOfAnother", "a finish waits for another's last job"},
 	},
 	{

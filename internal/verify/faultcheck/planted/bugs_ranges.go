@@ -34,7 +34,7 @@ var rangeBugs = []Bug{
 	},
 	{
 		Name:  "top-ends-after-one-band",
-		edits: []edit{{"internal/core/shard/leader/top.go", "bandGrowth*t.blocks", "bandGrowth*t.blocks\nt.rest = tuple.NoNumber"}},
+		edits: []edit{{"internal/core/shard/leader/walks/top.go", "bandGrowth*t.blocks", "bandGrowth*t.blocks\nt.rest = tuple.NoNumber"}},
 		test:  goTest{leaderTests, "TestTopAndRangesInADeepBag", "Not equal"},
 	},
 	{

@@ -16,7 +16,7 @@ var roomBugs = []Bug{
 	},
 	{
 		Name:  "full-disk-stops-delays",
-		edits: []edit{{leaderDir + "delays.go", "room.allowance(l, space); most > 0", "room.allowance(l, space); !h.node.DiskFull(l.shard) && most > 0"}},
+		edits: []edit{{leaderDir + "delays/delays.go", "room.allowance(l, space); most > 0", "room.allowance(l, space); !l.DiskFull(l.Shard) && most > 0"}},
 		test:  goTest{scenarios, onFullDisks, "has stopped a delay"},
 	},
 }

@@ -39,7 +39,7 @@ var scheduleBugs = []Bug{
 	},
 	{
 		Name:  "delay-restarts-with-a-new-leader",
-		edits: []edit{{"internal/core/shard/leader/delays.go", "start: last.Now + passed,", "start: last.Now + 0*passed,"}},
+		edits: []edit{{"internal/core/shard/leader/delays/delays.go", "last.Now+passed,", "last.Now+0*passed,"}},
 		test:  goTest{"./internal/core/shard/leader", "TestADelayDoesNotRestartWithANewLeader", "did not fall due"},
 	},
 	{
@@ -49,7 +49,7 @@ var scheduleBugs = []Bug{
 	},
 	{
 		Name:  "wait-overlooks-delayed-tuples",
-		edits: []edit{{"internal/core/shard/leader/delays.go", "if !l.machine.HasDelayed(g.Space) ||", "if true ||"}},
+		edits: []edit{{"internal/core/shard/leader/waits.go", "if !l.machine.HasDelayed(g.Space) ||", "if true ||"}},
 		test:  goTest{"./internal/verify/sim", "TestSimulation", "was overlooked"},
 	},
 	{

@@ -21,7 +21,7 @@ var settleBugs = []Bug{
 	},
 	{
 		Name:  "merged-answer-waits-for-the-first-request-only",
-		edits: []edit{{"internal/core/shard/leader/senders.go", "for i := range 1 + len(others) {", "for i := range 1 {"}},
+		edits: []edit{{"internal/core/shard/leader/outbox/senders.go", "for i := range 1 + len(others) {", "for i := range 1 {"}},
 		test:  goTest{"./internal/core/shard/leader", "TestAMergedAnswerWaitsForTheResultsOfEveryRequest", "Not equal"},
 	},
 	{

@@ -21,12 +21,12 @@ var shortcutBugs = []Bug{
 	},
 	{
 		Name:  "unseen-job-runs-out",
-		edits: []edit{{"internal/core/shard/leader/pauses.go", "l.holdNextJobs(finish)", "_ = finish"}},
+		edits: []edit{{"internal/core/shard/leader/leases/pauses.go", "l.holdNextJobs(finish)", "_ = finish"}},
 		test:  goTest{"./internal/verify/sim", "TestAJobClaimedByAFinishLastsUntilItsWorkerHasSeenIt", "the claim has run out"},
 	},
 	{
 		Name:  "any-connections-end-counts",
-		edits: []edit{{"internal/core/shard/leader/connections.go", "if latest.Follows(key) {", "if latest = key; false {"}},
+		edits: []edit{{"internal/core/shard/leader/leases/connections.go", "if latest.Follows(key) {", "if latest = key; false {"}},
 		test:  goTest{"./internal/core/shard/leader", "TestOnlyTheEndOfTheLatestConnectionMeansThatTheWorkerIsGone", "the claim ended early"},
 	},
 	{

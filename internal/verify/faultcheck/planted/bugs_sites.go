@@ -2,7 +2,7 @@ package planted
 
 import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
 
-const sparingFile = "internal/core/shard/leader/sparing.go"
+const sparingFile = "internal/core/shard/leader/leases/sparing.go"
 
 // siteBugs are in what serves far sites: claims that survive a cut link, and parameters that machines keep.
 var siteBugs = []Bug{
@@ -23,7 +23,7 @@ var siteBugs = []Bug{
 	},
 	{
 		Name:  "waiting-worker-is-ignored",
-		edits: []edit{{sparingFile, "case !c.blocked:", "case true:"}},
+		edits: []edit{{leaderDir + "wanted.go", "case !c.blocked:", "case true:"}},
 		test:  goTest{"./internal/verify/sim", "TestSites", "the campaign did not end"},
 	},
 	{

@@ -18,7 +18,7 @@ var spanBugs = []Bug{
 		Name: "part-obeys-a-stale-order",
 		edits: []edit{
 			{machineDir + "spans/parts.go", " && c.Epoch > st.Part(c.Space, c.Signature).Epoch", ""},
-			{leaderDir + "parts.go", "if asked.Epoch > l.machine.Part", "if asked.Epoch != l.machine.Part"},
+			{leaderDir + "wide/parts.go", "if asked.Epoch > l.Machine.Part", "if asked.Epoch != l.Machine.Part"},
 		},
 		test: leaderTest("TestOnlyAnOpenPartWithRoomStoresAnOut"),
 	},
@@ -94,7 +94,7 @@ var spanBugs = []Bug{
 	},
 	{
 		Name:  "narrow-takers-stay-parked",
-		edits: []edit{{leaderDir + "spans.go", "\tl.turnAwayDirected(c.Space)\n", ""}},
+		edits: []edit{{leaderDir + "wide/spans.go", "\tl.needs.TurnAwayDirected(c.Space)\n\t", ""}},
 		test:  leaderTest("TestWideningEndsTheWaitsThatTakeTheHomeForTheWholeBag"),
 	},
 	{
@@ -104,7 +104,7 @@ var spanBugs = []Bug{
 	},
 	{
 		Name:  "update-asks-the-home-alone",
-		edits: []edit{{leaderDir + "rounds.go", "range span.Parts {", "range span.Parts[:0] {"}},
+		edits: []edit{{leaderDir + "rounds/rounds.go", "range span.Parts {", "range span.Parts[:0] {"}},
 		test:  wideSimulation("an add to the hop"),
 	},
 	{
@@ -129,7 +129,7 @@ var spanBugs = []Bug{
 	},
 	{
 		Name:  "none-passes-a-creation",
-		edits: []edit{{leaderDir + "creations.go", "if bag.Space() == space &&", "if false && bag.Space() == space &&"}},
+		edits: []edit{{leaderDir + "rounds/creations.go", "if bag.Space() == space &&", "if false && bag.Space() == space &&"}},
 		test:  leaderTest("TestNoProbeSaysNoneBetweenACreationsInstantAndItsEntry"),
 	},
 	{
@@ -157,7 +157,7 @@ var spanBugs = []Bug{
 	},
 	{
 		Name:  "pending-update-holds-up-later-messages",
-		edits: []edit{{leaderDir + "pending.go", "\tl.answerWrite(c, &command.Answer{Outcome: outcome, Claims:", "\tif stored > 0 {\nreturn\n}\nl.answerWrite(c, &command.Answer{Outcome: outcome, Claims:"}},
+		edits: []edit{{leaderDir + "pending.go", "\tl.delays.AnswerWrite(&c.Call, &command.Answer{Outcome: outcome, Claims:", "\tif stored > 0 {\nreturn\n}\nl.delays.AnswerWrite(&c.Call, &command.Answer{Outcome: outcome, Claims:"}},
 		test:  leaderTest("TestAPendingUpdateHoldsUpOnlyItsOwnFinish"),
 	},
 }

@@ -38,7 +38,7 @@ var steeringBugs = []Bug{
 	},
 	{
 		Name:  "wait-overlooks-delayed-tuples-under-load",
-		edits: []edit{{leaderDir + "delays.go", "if !l.machine.HasDelayed(g.Space) ||", "if true ||"}, {"internal/core/gateway/campaign/verdict.go", "o.hasNews || a.Outcome.Count+a.Claimed+a.Delayed > 0", "o.hasNews || a.Outcome.Count+a.Claimed > 0"}},
+		edits: []edit{{leaderDir + "waits.go", "if !l.machine.HasDelayed(g.Space) ||", "if true ||"}, {"internal/core/gateway/campaign/verdict.go", "o.hasNews || a.Outcome.Count+a.Claimed+a.Delayed > 0", "o.hasNews || a.Outcome.Count+a.Claimed > 0"}},
 		flags: []string{"--workloads=delays"}, breaks: waitEndsEarly,
 	},
 	{
@@ -61,7 +61,7 @@ var steeringBugs = []Bug{
 		edits: []edit{
 			{machineDir + "moves/move.go", "return outcome\n}\n\n// place", "outcome.Receipts = nil\nreturn outcome\n}\n\n// place"},
 			{leaderDir + "shipments.go", ", Receipts: l.machine.MovedTo(c.Space)", ""},
-			{leaderDir + "steps.go", "if next.IsDone && s.take.Ships() {", "if false {"},
+			{leaderDir + "moves.go", "if next.IsDone && s.Take.Ships() {", "if false {"},
 		},
 		// The announcement waits out a slow or failed target. Only a slow link between two leaders delays the tuples more than a count.
 		faults: "slow-links", flags: []string{"--workloads=moves", "--ops=20000"}, breaks: lost,
@@ -107,7 +107,7 @@ var steeringBugs = []Bug{
 	},
 	{
 		Name:  "page-of-claims-repeats-the-last",
-		edits: []edit{{leaderDir + "held.go", "\t\t\trest = rest[1:]\n", ""}},
+		edits: []edit{{leaderDir + "inspect/held.go", "\t\t\trest = rest[1:]\n", ""}},
 		flags: []string{"--workloads=holdings"}, breaks: notLinearizable,
 	},
 	{

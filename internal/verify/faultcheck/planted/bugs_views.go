@@ -7,8 +7,8 @@ var steadyOnly = []string{"--workloads=steady", "--ops=8000", "--shards=16", "--
 
 var (
 	scanMissesReplaced = []edit{{machineDir + "removal.go", "m.Views.Replacing(bag, span)", ""}}
-	countKeepsWhatLeft = []edit{{"internal/core/shard/leader/count.go", "if passed := n.passedIn(bag, span); passed > 0 {", "if passed := n.passedIn(bag, span); false {"}}
-	topMissesReplaced  = []edit{{"internal/core/shard/leader/top.go", "if !areReplaced ||", "if true ||"}}
+	countKeepsWhatLeft = []edit{{"internal/core/shard/leader/walks/count.go", "if passed := n.passedIn(bag, span); passed > 0 {", "if passed := n.passedIn(bag, span); false {"}}
+	topMissesReplaced  = []edit{{"internal/core/shard/leader/walks/top.go", "if !areReplaced ||", "if true ||"}}
 	wrongAnswer        = []verdict.Promise{verdict.Linearizable}
 )
 
@@ -26,12 +26,12 @@ var viewBugs = []Bug{
 	},
 	{
 		Name:  "scan-shows-later-tuples",
-		edits: []edit{{"internal/core/shard/leader/scan.go", "return min(until, p.view.Tails.Of(p.at.Bag))", "return until"}},
+		edits: []edit{{"internal/core/shard/leader/walks/scan.go", "return min(until, p.view.Tails.Of(p.at.Bag))", "return until"}},
 		test:  besideSteering,
 	},
 	{
 		Name:  "scan-goes-on-without-its-view",
-		edits: []edit{{leaderDir + "scan.go", "v.Replacements == at.Replacements", "true"}, {leaderDir + "scan.go", "case at.Replacements != 0 &&", "case true ||"}},
+		edits: []edit{{leaderDir + "walks/scan.go", "v.Replacements == at.Replacements", "true"}, {leaderDir + "walks/scan.go", "case at.Replacements != 0 &&", "case true ||"}},
 		test:  goTest{leaderTests, "TestAMoveWaitsWhileAScansCopiesFillTheirMemory", "Not equal"},
 	},
 	{
@@ -56,7 +56,7 @@ var viewBugs = []Bug{
 	},
 	{
 		Name:  "replaced-match-escapes-the-steps",
-		edits: []edit{{leaderDir + "steps.go", "return next.Replacements != s.place.Replacements", "return false"}},
+		edits: []edit{{leaderDir + "walks/steps.go", "return next.Replacements != s.Place.Replacements", "return false"}},
 		test:  goTest{"./internal/verify/sim", "TestNoMatchEscapesTheStepsByAnUpdateOrANewPriority", "Not equal"},
 	},
 	{
@@ -71,7 +71,7 @@ var viewBugs = []Bug{
 	},
 	{
 		Name:  "requeue-chases-jobs-that-are-parked-again",
-		edits: []edit{{leaderDir + "steps.go", "s.tail = s.shard.Bag(s.at.Bag).Tail", "s.tail = math.MaxUint64"}},
+		edits: []edit{{leaderDir + "walks/steps.go", "s.tail = s.shard.Bag(s.at.Bag).Tail", "s.tail = math.MaxUint64"}},
 		test:  goTest{leaderTests, "TestARequeuePutsBackEachParkedJobOnceWhileOthersAreParkedAgain", "is not less than"},
 	},
 }

@@ -19,7 +19,7 @@ var waitBugs = []Bug{
 	},
 	{
 		Name:  "next-leader-misses-a-renewal",
-		edits: []edit{{"internal/core/shard/leader/leases.go", "t.everNoted || ", ""}},
+		edits: []edit{{"internal/core/shard/leader/leases/leases.go", "t.everNoted || ", ""}},
 		test:  goTest{"./internal/verify/sim", "TestASignOfLifeJustBeforeAnElectionCountsInFull", "the claim lasted"},
 	},
 	{

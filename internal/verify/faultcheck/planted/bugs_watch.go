@@ -1,6 +1,6 @@
 package planted
 
-const followFile, watchFile = leaderDir + "follow.go", "internal/core/gateway/watch/watch.go"
+const followFile, watchFile = leaderDir + "walks/follow.go", "internal/core/gateway/watch/watch.go"
 
 var (
 	watchIgnoresMoves = []edit{{followFile, "f.followMove(&moved)", ""}}

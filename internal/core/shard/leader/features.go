@@ -1,0 +1,174 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/caps"
+	"github.com/shardline/shardline/internal/core/shard/leader/delays"
+	"github.com/shardline/shardline/internal/core/shard/leader/inspect"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
+	"github.com/shardline/shardline/internal/core/shard/leader/leases"
+	"github.com/shardline/shardline/internal/core/shard/leader/outbox"
+	"github.com/shardline/shardline/internal/core/shard/leader/rounds"
+	"github.com/shardline/shardline/internal/core/shard/leader/values"
+	"github.com/shardline/shardline/internal/core/shard/leader/walks"
+	"github.com/shardline/shardline/internal/core/shard/leader/wide"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+// This is the only place where features meet. None imports another: each says in its Needs what it asks of the rest.
+
+// feature has the hooks of one part of a leader. Each may be nil.
+type feature struct {
+	// start runs once, after the term's first entries have been proposed.
+	start func()
+	// flush runs at the end of a turn in which the leader was marked dirty, before the log is sent.
+	flush func()
+	tick  func()
+}
+
+// wire makes the features of a new term. Their order decides that of their commands in the log.
+func (l *leader) wire() {
+	l.connect()
+	l.features = []feature{
+		{tick: l.followClusterVersion},
+		{tick: l.wide.FollowRecovery},
+		{start: l.startSettings, tick: l.tickSettings},
+		{tick: l.expireReservations},
+		{tick: l.dropIdleGroups},
+		{tick: l.recountGroups},
+		{tick: l.tickShipments},
+		{flush: l.wakeExpectingIfStored, tick: l.tickExpecting},
+		{flush: l.serveAwake},
+		{flush: l.servePreSearches},
+		{start: l.outbox.Start, flush: l.outbox.Flush, tick: l.outbox.Tick},
+		{start: l.leases.Start, tick: l.checkLeases},
+		{start: l.scheduleForgetting, tick: l.tickForgetting},
+		{tick: l.checkUrgencies},
+		{start: l.walks.Start, tick: l.walks.Tick},
+		{start: l.wide.Start, tick: l.wide.Tick},
+		{start: l.caps.TrimNext, tick: l.caps.Tick},
+		{tick: l.tellOfLongWaits},
+		{start: l.rounds.Advance, flush: l.rounds.Advance, tick: l.rounds.Tick},
+		{start: l.delays.Start, flush: l.delays.Flush},
+		{flush: l.bookIfDue, tick: l.tickQuotas},
+		{tick: l.values.Tick},
+		{tick: l.followPending},
+		{flush: l.flushFences},
+	}
+}
+
+// connect gives each feature what it needs of the others.
+func (l *leader) connect() {
+	h, term := l.host, &l.term
+	l.caps = caps.New(term, &h.caps, caps.Needs{
+		AnnounceEpoch: l.wide.AnnounceEpoch,
+		DecideCap:     func(bag admin.BagRecord, done func(error)) { h.DecideCap(bag, done) },
+	})
+	l.delays = delays.New(term, &h.delays, l.timeAppliedAt)
+	l.inspect = inspect.New(term, inspect.Needs{
+		DescribeWaiters: l.describeWaiters,
+		IsPaused:        l.paused.patterns.Hides,
+		RefusesClaims:   func(space uint64) bool { return l.refusesClaims(l.quotas.bySpace[space]) },
+	})
+	l.leases = leases.New(term, leases.Needs{
+		LogStandstill:   func() time.Duration { return l.log.standstill(l.now()) },
+		IsSearching:     func(c *kernel.Call) bool { return callOf(c).preSearches > 0 || callOf(c).place != nil },
+		WaitingFinishes: l.outbox.WaitingFinishes,
+		MayBeWanted:     l.mayBeWanted,
+		IsWanted:        l.isWanted,
+		ClaimsAreFull:   func() bool { return h.memory.claimsFull },
+		CountExpired:    func(claims uint64) { h.Stats.Expired += claims },
+	})
+	l.outbox = outbox.New(term, outbox.Needs{
+		AnswerWrite:     l.delays.AnswerWrite,
+		FollowShipments: l.followShipments,
+		NoteLongStall:   l.noteLongStall,
+	})
+	l.rounds = rounds.New(term, rounds.Needs{
+		ProposeEffects: func(c *kernel.Call) { l.proposeEffects(callOf(c)) },
+		StandingWatch:  l.standingWatch,
+		AnswerRecheck:  func(c *kernel.Call) { l.answerRecheck(callOf(c)) },
+		WakeExpecting:  l.wakeExpecting,
+		FollowPending:  l.followPending,
+		Widened:        l.wide.Widened,
+		SendOrders:     l.wide.SendOrders,
+		NewCreators:    func(bag store.BagKey) rounds.Creators { return &creators{l, bag, map[*command.Request]*call{}} },
+	})
+	l.values = values.New(term, values.Needs{FollowRecovery: l.wide.FollowRecovery})
+	l.walks = walks.New(term, &h.walks, walks.Needs{
+		CountWaiters: l.countWaiters,
+		MemoryBytes:  h.memoryBytes,
+		Replicas:     func() int { return len(h.memory.replicas) },
+		ServeMove:    func(c *kernel.Call) { l.serveTake(callOf(c)) },
+		DeclineOffer: func(c *kernel.Call) { l.decline(callOf(c).Token) },
+	})
+	l.wide = wide.New(term, wide.Needs{
+		TurnAwayDirected:     l.turnAwayDirected,
+		TrimNext:             l.caps.TrimNext,
+		FollowClusterVersion: l.followClusterVersion,
+		ListBag:              func(space uint64, signature tuple.Signature, done func(error)) { h.ListBag(space, signature, done) },
+	})
+}
+
+// installFeatures adds the features' commands to the table of handlers.
+func installFeatures() {
+	install(caps.Handlers, func(l *leader) *caps.Leader { return &l.caps })
+	install(delays.Handlers, func(l *leader) *delays.Leader { return &l.delays })
+	install(inspect.Handlers, func(l *leader) *inspect.Leader { return &l.inspect })
+	install(leases.Handlers, func(l *leader) *leases.Leader { return &l.leases })
+	install(outbox.Handlers, func(l *leader) *outbox.Leader { return &l.outbox })
+	install(rounds.Handlers, func(l *leader) *rounds.Leader { return &l.rounds })
+	install(values.Handlers, func(l *leader) *values.Leader { return &l.values })
+	install(walks.Handlers, func(l *leader) *walks.Leader { return &l.walks })
+	install(wide.Handlers, func(l *leader) *wide.Leader { return &l.wide })
+}
+
+// stopFeatures withdraws their calls to other shards, and gives back their shares of the node.
+func (l *leader) stopFeatures() {
+	l.walks.Stop()
+	l.caps.Stop()
+	l.outbox.Stop()
+	l.values.Stop()
+	l.wide.Stop()
+	l.rounds.StopConversions()
+	l.stopBooking()
+	l.rounds.StopRounds()
+	l.withdrawReminders()
+	l.delays.Stop()
+}
+
+func (l *leader) startFeatures() {
+	for i := range l.features {
+		if hook := l.features[i].start; hook != nil {
+			hook()
+		}
+	}
+}
+
+func (l *leader) flushFeatures() {
+	for i := range l.features {
+		if hook := l.features[i].flush; hook != nil {
+			hook()
+		}
+	}
+}
+
+func (l *leader) tickFeatures() {
+	for i := range l.features {
+		if hook := l.features[i].tick; hook != nil {
+			hook()
+		}
+	}
+}
+
+// checkLeases also ends what else has been idle for long.
+func (l *leader) checkLeases() {
+	if l.leases.CheckIfDue() {
+		l.server.DropSilent()
+		l.inspect.DropIdleListings()
+	}
+}

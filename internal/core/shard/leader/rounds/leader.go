@@ -1,0 +1,67 @@
+// Package rounds runs the pending updates of wide bags at their home. It finds each one's match among the parts, has
+// it run there, and converts ints to floats where a sum needs that.
+package rounds
+
+import (
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+// Leader is a term's work on pending updates.
+type Leader struct {
+	*kernel.Term
+	needs Needs
+
+	families map[store.BagKey]*family
+	creations
+	conversions conversions
+}
+
+// Needs is what this feature asks of the rest of the leader.
+type Needs struct {
+	// ProposeEffects logs a Resolve, once it has the search hints that it needs.
+	ProposeEffects func(*kernel.Call)
+	// StandingWatch returns the pattern of a watch that has had no match, or nil if it has ended.
+	StandingWatch func(token uint64) *tuple.Pattern
+	// AnswerRecheck and WakeExpecting go on with the probes that have waited for a round.
+	AnswerRecheck func(*kernel.Call)
+	WakeExpecting func()
+	// FollowPending goes on with the calls whose updates may no longer be pending.
+	FollowPending func()
+	// Widened follows an entry that has widened a bag, and SendOrders one after which a part may drain.
+	Widened     func(*kernel.Call, command.Outcome)
+	SendOrders  func(space uint64)
+	NewCreators func(bag store.BagKey) Creators
+}
+
+// Creators holds room under a quota for the tuples that one bag's pending updates may create.
+type Creators interface {
+	// Ask reports whether a round that has found no match may be logged. creator is the request that needs room, or nil.
+	Ask(command.Sought) (creator *command.Request, hasRoom bool)
+	// Spend gives a Resolve the room that a creator has got, if any.
+	Spend(resolve *kernel.Call, creator *command.Request)
+	// ReleaseEnded gives back the room of the updates that are no longer pending.
+	ReleaseEnded()
+}
+
+// New begins a term.
+func New(term *kernel.Term, needs Needs) Leader {
+	return Leader{Term: term, needs: needs, families: map[store.BagKey]*family{}}
+}
+
+// StopRounds withdraws the probes and the Tries.
+func (l *Leader) StopRounds() {
+	for _, f := range l.sortedFamilies() {
+		l.stopFamily(f)
+	}
+}
+
+// Handlers serve the commands of this feature.
+var Handlers = kernel.Handlers[*Leader]{
+	command.KindResolve: {Applied: (*Leader).resolveApplied},
+	command.KindTried:   {Applied: (*Leader).triedApplied},
+	command.KindPutOff:  {Applied: (*Leader).putOffApplied},
+	command.KindConvert: {Serve: (*Leader).serveConvert},
+}

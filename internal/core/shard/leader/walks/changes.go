@@ -1,0 +1,153 @@
+package walks
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
+	"github.com/shardline/shardline/internal/core/shard/leader/search"
+	"github.com/shardline/shardline/internal/core/store"
+)
+
+// A read that takes several steps walks bags that change meanwhile, and a tuple may cross from the part that it
+// has passed to the part that it has not, or back. So it is told of each change, and makes up for it: see
+// count.go and top.go, and for scans, package scanview.
+
+// observer is a read that is under way.
+type observer interface {
+	// inserted follows an insert of count tuples, which are numbered from first.
+	inserted(bag store.BagKey, first uint64, count int)
+	// removing comes just before a span's tuples leave. They are replaced if the same command stores them again, perhaps changed, or better ones that push them out.
+	removing(bag store.BagKey, span command.Span, areReplaced bool)
+}
+
+// observers are filed under the plain bag of their pattern, or under "" if that has several.
+type observers struct {
+	byBag map[store.BagKey][]observation
+	// walks admits the counts and tops among them.
+	walks walkPlaces
+}
+
+type observation struct {
+	observer
+	query search.Query
+}
+
+func (s *observers) add(o observer, q search.Query) {
+	if s.byBag == nil {
+		s.byBag = map[store.BagKey][]observation{}
+	}
+	s.byBag[q.PlainBag()] = append(s.byBag[q.PlainBag()], observation{o, q})
+}
+
+func (s *observers) remove(o observer, q search.Query) {
+	key := q.PlainBag()
+	s.byBag[key] = slices.DeleteFunc(s.byBag[key], func(other observation) bool { return other.observer == o })
+	if len(s.byBag[key]) == 0 {
+		delete(s.byBag, key)
+	}
+}
+
+// each visits the observers whose pattern admits a bag, in whatever area that is.
+func (s *observers) each(bag store.BagKey, visit func(observer)) {
+	if len(s.byBag) == 0 {
+		return
+	}
+	for _, o := range s.byBag[bag.Plain()] {
+		visit(o.observer)
+	}
+	if open := s.byBag[""]; len(open) > 0 {
+		space, signature := bag.Space(), bag.Signature()
+		for i := range open {
+			if o := &open[i]; o.query.Space == space && o.query.Pattern.Admits(signature) {
+				visit(o.observer)
+			}
+		}
+	}
+}
+
+func (l *Leader) TellInserted(bag store.BagKey, first uint64, count int) {
+	l.observers.each(bag, func(o observer) { o.inserted(bag, first, count) })
+}
+
+func (l *Leader) TellRemoving(bag store.BagKey, span command.Span, areReplaced bool) {
+	l.observers.each(bag, func(o observer) { o.removing(bag, span, areReplaced) })
+	l.limitViews()
+}
+
+// walk is a count or a top, which stays with its leader until it ends. An election starts it again.
+type walk interface {
+	observer
+	// step does a bounded part of the work, and reports whether that was the last.
+	step() (ended bool)
+	answer() *command.Answer
+	// stop follows the last step of a walk that has had several, whether or not it has ended.
+	stop()
+}
+
+// runWalk answers c with the walk that begin makes in its turn in the queue. Only one that outlasts its first step has to observe.
+func (l *Leader) runWalk(c *kernel.Call, queue func(step func()), begin func() (walk, *pager)) {
+	c.Ticket.Await(c)
+	queue(func() {
+		w, p := begin()
+		switch s := &l.observers; {
+		case l.advanceWalk(c, w, p):
+			s.walks.wake(&p.Query)
+		case s.walks.enter(&p.Query, func() { l.runWalk(c, l.QueueSearch, begin) }):
+			s.add(w, p.Query)
+			l.continueWalk(c, w, p)
+		}
+	})
+}
+
+// advanceWalk reports whether it has answered c.
+func (l *Leader) advanceWalk(c *kernel.Call, w walk, p *pager) bool {
+	if c.Withdrawn {
+		c.Answer(command.Outcome{Status: command.Cancelled})
+		return true
+	}
+	budget := p.stepBudget
+	p.budget = budget
+	ended := w.step()
+	l.Spend(budget - p.budget)
+	if ended {
+		l.AnswerPage(c, w.answer())
+	}
+	return ended
+}
+
+func (l *Leader) continueWalk(c *kernel.Call, w walk, p *pager) {
+	step := func() {
+		if !l.advanceWalk(c, w, p) {
+			l.continueWalk(c, w, p)
+			return
+		}
+		w.stop()
+		l.observers.remove(w, p.Query)
+		l.observers.walks.leave(&p.Query)
+	}
+	reader := &p.reader
+	if p.inner != nil {
+		reader = &p.inner.reader
+	}
+	if reader.Waiting() {
+		reader.Then(func() { l.Resume(step) })
+	} else {
+		l.QueueSearch(step)
+	}
+}
+
+// eachMatchIn visits the matches among a span's tuples.
+func (p *pager) eachMatchIn(bag store.BagKey, span command.Span, visit func(seq uint64, match []byte)) {
+	isSelective := p.asked.Selective()
+	p.shard.Visit(bag, span.First, span.End, func(seq uint64, t []byte) {
+		if !isSelective || p.asked.Matches(t) {
+			visit(seq, t)
+		}
+	})
+}
+
+// hasLeft reports whether the pager is through with a bag of its area.
+func (p *pager) hasLeft(bag store.BagKey) bool {
+	return p.ended || p.at.Bag != "" && (p.at.Bag.WalksAfter(bag) || p.passed && bag == p.at.Bag)
+}

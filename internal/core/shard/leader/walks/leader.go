@@ -1,0 +1,65 @@
+// Package walks serves the reads that take many steps: counts, tops, scans with their views, and watches. It also
+// picks the batches of moves. Each step keeps to the turn's budget, and the shard may change between steps.
+package walks
+
+import (
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
+	"github.com/shardline/shardline/internal/core/shard/machine"
+)
+
+// Leader is a term's walks.
+type Leader struct {
+	*kernel.Term
+	host  *Host
+	needs Needs
+
+	observers  observers
+	followings followings
+	views      views
+}
+
+// Host is what the replicas of one node share. Its zero value is ready.
+type Host struct {
+	// viewBytes is the memory of the replicas' views.
+	viewBytes int
+}
+
+// Charge counts a replica's views towards the node's bound.
+func (h *Host) Charge(m *machine.Machine) { m.Views.ChargeTo(&h.viewBytes) }
+
+// Needs is what this feature asks of the rest of the leader.
+type Needs struct {
+	// CountWaiters adds to the memory of the calls that wait.
+	CountWaiters func(bytes int)
+	// MemoryBytes is the node's memory, and Replicas counts those that share it.
+	MemoryBytes, Replicas func() int
+	// ServeMove goes on with a move that was held, and DeclineOffer frees the tuples of one that was withdrawn.
+	ServeMove, DeclineOffer func(*kernel.Call)
+}
+
+// New begins a term.
+func New(term *kernel.Term, host *Host, needs Needs) Leader {
+	return Leader{Term: term, host: host, needs: needs}
+}
+
+// Tick runs the timers.
+func (l *Leader) Tick() {
+	l.tickViews()
+	l.tickFollowings()
+}
+
+// Handlers serve the commands of this feature.
+var Handlers = kernel.Handlers[*Leader]{
+	command.KindCount:         {Serve: (*Leader).Confirm, Confirmed: (*Leader).count},
+	command.KindScanColumns:   {Serve: (*Leader).Confirm, Confirmed: kernel.Typed((*Leader).scanColumns)},
+	command.KindScan:          {Serve: (*Leader).Confirm, Confirmed: kernel.Typed((*Leader).scan)},
+	command.KindReaders:       {Serve: kernel.Typed((*Leader).serveReaders)},
+	command.KindOpenView:      {Applied: (*Leader).viewOpened},
+	command.KindDropView:      {Applied: (*Leader).viewDropped},
+	command.KindTop:           {Serve: (*Leader).Confirm, Confirmed: kernel.Typed((*Leader).top)},
+	command.KindTopOfEach:     {Serve: (*Leader).Confirm, Confirmed: kernel.Typed((*Leader).topOfEach)},
+	command.KindFollow:        {Serve: (*Leader).Confirm, Confirmed: (*Leader).follow},
+	command.KindFollowNumbers: {Serve: (*Leader).Confirm, Confirmed: (*Leader).follow},
+	command.KindBeginTenure:   {Applied: (*Leader).tenureBegun},
+}

@@ -1,0 +1,151 @@
+package walks
+
+import (
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
+	"github.com/shardline/shardline/internal/core/shard/scanview"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+// A Top searches each bag in bands of values, the best band first, until no value that is left could
+// still be among the best. The store says where to cut a band so that it touches few blocks, and the
+// cuts change only how long the answer takes: every value is in one band, and each band is searched
+// oldest first. The work is done a page at a time, like a scan's, but stays with the leader.
+//
+// It ranks only the tuples that were there at its first step. One that is replaced before the search has reached it
+// is offered at that moment. So each tuple that stays is offered once.
+
+// offerCost is the budget that keeping a tuple among the best uses up.
+const offerCost = 16
+
+// The first band is cut as if each block that it touches had bestPerBlock of the best, as when values
+// grow with time. Each further band touches bandGrowth times more blocks.
+const bestPerBlock, bandGrowth = 64, 4
+
+// A bag of up to readWholeFactor times the tuples that are asked for, as a capped one usually is, has some of the best
+// in nearly every block. So it is read once, in order.
+const readWholeFactor = 4
+
+type topSearch struct {
+	*pager
+	leader *Leader
+	best   *tuple.Best
+	tails  scanview.Tails
+
+	// In bag, band is being searched and rest is still to be. blocks is what the next band should touch.
+	bag        store.BagKey
+	band, rest tuple.Interval
+	blocks     int
+	readsWhole bool
+	// inBand is the pattern of what is wanted of band, which is narrowed. The pager's is that of wanted.
+	inBand           *tuple.Pattern
+	narrowed, wanted tuple.Interval
+}
+
+func (l *Leader) top(c *kernel.Call, asked *command.Top) {
+	l.runWalk(c, l.QueueSearch, func() (walk, *pager) {
+		t := l.newTopSearch(l.newPager(c, nil), asked.Ranking())
+		return t, t.pager
+	})
+}
+
+func (l *Leader) newTopSearch(p *pager, ranking tuple.Ranking) *topSearch {
+	p.stepBudget = kernel.StepBudget
+	return &topSearch{pager: p, leader: l, best: tuple.NewBest(ranking, p.Pattern.Fields[ranking.Field].Kind), tails: scanview.Tails{Horizon: l.Store.Horizon()}}
+}
+
+func (t *topSearch) step() (ended bool) {
+	t.search()
+	return t.ended
+}
+
+func (t *topSearch) answer() *command.Answer {
+	outcome := command.BestOutcome(t.best)
+	t.leader.Spend(offerCost * int(outcome.Count)) // for sorting them
+	return &command.Answer{Outcome: outcome}
+}
+
+func (t *topSearch) stop() {}
+
+func (t *topSearch) inserted(bag store.BagKey, first uint64, _ int) {
+	if bag.Area() == t.Area && !t.hasLeft(bag) {
+		t.tails.Note(bag, first)
+	}
+}
+
+// removing offers the replaced matches that the search has yet to reach.
+func (t *topSearch) removing(bag store.BagKey, span command.Span, areReplaced bool) {
+	if !areReplaced || bag.Area() != t.Area || t.hasLeft(bag) {
+		return
+	}
+	span.End = min(span.End, t.tails.Of(bag))
+	t.eachMatchIn(bag, span, func(seq uint64, match []byte) {
+		if value := tuple.OrdinalAt(match, t.best.Field); bag != t.bag || t.rest.Has(value) || t.band.Has(value) && seq >= t.at.From {
+			t.best.Offer(match)
+		}
+	})
+}
+
+func (t *topSearch) search() {
+	for t.narrow(); t.more(); t.narrow() {
+		if t.at.Bag != t.bag {
+			isLarge := t.best.Field > 0 && t.reader.IsLarge(t.shard, t.at.Bag)
+			if t.reader.Waiting() {
+				return
+			}
+			t.beginBag(isLarge)
+		}
+		t.narrow()
+		find := t.reader.Find
+		if t.readsWhole {
+			find = t.reader.FindInOrder
+		}
+		t.at.From, t.passed = find(t.shard, t.bag, t.inBand, t.at.From, &t.budget, t.offer)
+		t.passed = t.passed || t.at.From >= t.tails.Of(t.bag)
+		if t.passed && !t.rest.Intersect(t.best.Wanted()).IsEmpty() {
+			t.nextBand()
+		}
+	}
+}
+
+func (t *topSearch) offer(seq uint64, match []byte) bool {
+	if seq >= t.tails.Of(t.bag) {
+		return false
+	}
+	if t.best.Offer(match) {
+		t.budget -= offerCost
+	}
+	return t.budget > 0
+}
+
+// beginBag starts a large bag with an empty band. That finds nothing, but has the store learn where the values are.
+func (t *topSearch) beginBag(isLarge bool) {
+	t.bag, t.band, t.rest, t.blocks = t.at.Bag, tuple.NoNumber, t.best.Wanted(), 1+t.best.Most/bestPerBlock
+	for _, r := range t.asked.Ranges {
+		if r.Field == t.best.Field {
+			t.rest = t.rest.Intersect(r.Interval)
+		}
+	}
+	t.readsWhole = t.shard.Bag(t.bag).Live <= uint64(readWholeFactor*t.best.Most)
+	if !isLarge || t.readsWhole {
+		t.band, t.rest = t.rest, tuple.NoNumber
+	}
+}
+
+func (t *topSearch) nextBand() {
+	t.rest = t.rest.Intersect(t.best.Wanted())
+	t.band, t.rest = t.shard.CutBand(t.bag, tuple.Ranking{Field: t.best.Field, Most: t.blocks, Lowest: t.best.Lowest}, t.rest, &t.budget)
+	t.at.From, t.passed, t.blocks = 0, false, bandGrowth*t.blocks
+}
+
+// narrow keeps the patterns to the values that are still wanted.
+func (t *topSearch) narrow() {
+	wanted := t.best.Wanted()
+	if wanted != t.wanted {
+		t.Pattern, t.wanted = t.asked.Within(t.best.Field, wanted), wanted
+	}
+	if narrowed := t.band.Intersect(wanted); t.inBand == nil || narrowed != t.narrowed {
+		t.inBand, t.narrowed = t.asked.Within(t.best.Field, narrowed), narrowed
+	}
+}

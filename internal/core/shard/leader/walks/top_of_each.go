@@ -1,0 +1,71 @@
+package walks
+
+import (
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
+	"github.com/shardline/shardline/internal/core/shard/leader/search"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+// topSearches run one after another, but all observe from the same instant. So a sum that goes from one's bag to another's is offered once.
+type topSearches struct {
+	*pager
+	leader   *Leader
+	searches []*topSearch
+}
+
+func (l *Leader) topOfEach(c *kernel.Call, asked *command.TopOfEach) {
+	l.runWalk(c, l.QueueSearch, func() (walk, *pager) {
+		all := &topSearches{pager: l.newPager(c, nil), leader: l}
+		all.stepBudget = kernel.StepBudget
+		for _, pattern := range asked.Patterns {
+			p := &pager{shard: l.Store}
+			p.start(search.NewQuery(l.Machine, c.Space, c.Area, pattern))
+			all.searches = append(all.searches, l.newTopSearch(p, asked.Ranking()))
+		}
+		return all, all.pager
+	})
+}
+
+func (s *topSearches) step() (ended bool) {
+	for _, t := range s.searches {
+		if t.ended {
+			continue
+		}
+		s.inner, t.budget = t.pager, s.budget
+		ended = t.step()
+		if s.budget = t.budget; !ended {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *topSearches) answer() *command.Answer {
+	var bests []*tuple.Best
+	for _, t := range s.searches {
+		bests = append(bests, t.best)
+	}
+	outcome := command.BestOutcome(bests...)
+	s.leader.Spend(offerCost * int(outcome.Count))
+	return &command.Answer{Outcome: outcome}
+}
+
+func (s *topSearches) stop() {}
+
+func (s *topSearches) inserted(bag store.BagKey, first uint64, count int) {
+	for _, t := range s.searches {
+		if t.asked.Admits(bag.Signature()) {
+			t.inserted(bag, first, count)
+		}
+	}
+}
+
+func (s *topSearches) removing(bag store.BagKey, span command.Span, areReplaced bool) {
+	for _, t := range s.searches {
+		if t.asked.Admits(bag.Signature()) {
+			t.removing(bag, span, areReplaced)
+		}
+	}
+}
