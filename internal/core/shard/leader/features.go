@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/leader/inspect"
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/shard/leader/leases"
+	"github.com/shardline/shardline/internal/core/shard/leader/match"
 	"github.com/shardline/shardline/internal/core/shard/leader/outbox"
 	"github.com/shardline/shardline/internal/core/shard/leader/rounds"
 	"github.com/shardline/shardline/internal/core/shard/leader/values"
@@ -37,17 +38,13 @@ func (l *leader) wire() {
 		{tick: l.followClusterVersion},
 		{tick: l.wide.FollowRecovery},
 		{start: l.startSettings, tick: l.tickSettings},
-		{tick: l.expireReservations},
-		{tick: l.dropIdleGroups},
+		{tick: l.match.Tick},
 		{tick: l.recountGroups},
-		{tick: l.tickShipments},
-		{flush: l.wakeExpectingIfStored, tick: l.tickExpecting},
-		{flush: l.serveAwake},
-		{flush: l.servePreSearches},
+		{flush: l.match.Flush, tick: l.match.TickShipments},
 		{start: l.outbox.Start, flush: l.outbox.Flush, tick: l.outbox.Tick},
 		{start: l.leases.Start, tick: l.checkLeases},
 		{start: l.scheduleForgetting, tick: l.tickForgetting},
-		{tick: l.checkUrgencies},
+		{tick: l.match.CheckUrgencies},
 		{start: l.walks.Start, tick: l.walks.Tick},
 		{start: l.wide.Start, tick: l.wide.Tick},
 		{start: l.caps.TrimNext, tick: l.caps.Tick},
@@ -70,29 +67,46 @@ func (l *leader) connect() {
 	})
 	l.delays = delays.New(term, &h.delays, l.timeAppliedAt)
 	l.inspect = inspect.New(term, inspect.Needs{
-		DescribeWaiters: l.describeWaiters,
-		IsPaused:        l.paused.patterns.Hides,
+		DescribeWaiters: l.match.DescribeWaiters,
+		IsPaused:        l.match.IsPaused,
 		RefusesClaims:   func(space uint64) bool { return l.refusesClaims(l.quotas.bySpace[space]) },
 	})
 	l.leases = leases.New(term, leases.Needs{
 		LogStandstill:   func() time.Duration { return l.log.standstill(l.now()) },
-		IsSearching:     func(c *kernel.Call) bool { return callOf(c).preSearches > 0 || callOf(c).place != nil },
+		IsSearching:     func(c *kernel.Call) bool { return callOf(c).IsSearching() },
 		WaitingFinishes: l.outbox.WaitingFinishes,
-		MayBeWanted:     l.mayBeWanted,
-		IsWanted:        l.isWanted,
+		MayBeWanted:     l.match.MayBeWanted,
+		IsWanted:        l.match.IsWanted,
 		ClaimsAreFull:   func() bool { return h.memory.claimsFull },
 		CountExpired:    func(claims uint64) { h.Stats.Expired += claims },
 	})
+	l.match = match.New(term, &h.match, match.Needs{
+		LogTake:          func(c *kernel.Call, bytes int) { l.logTake(callOf(c), bytes) },
+		AfterBarrier:     func(c *kernel.Call) { l.afterBarrier(callOf(c)) },
+		HasJustCommitted: func() bool { return l.now() < l.confirmedUntil },
+		MemoryBytes:      h.memoryBytes,
+		Leaders:          func() int { return len(h.leaders) },
+		HasRoomForStock:  h.hasRoomForStock,
+		WakeUps:          &h.Stats.WakeUps,
+		Searches:         &h.Stats.Searches,
+		PauseForSearch:   l.leases.PauseForSearch,
+		SweepNow:         l.leases.SweepNow,
+		AwaitDelivery:    func(c *kernel.Call, outcome command.Outcome) { l.awaitDelivery(callOf(c), &outcome, nil, 0) },
+		Send:             l.outbox.Send,
+		LogArrivalsOn:    l.outbox.LogArrivalsOn,
+		Receiver:         l.outbox.Receiver,
+		Rounds:           &l.rounds,
+	})
 	l.outbox = outbox.New(term, outbox.Needs{
 		AnswerWrite:     l.delays.AnswerWrite,
-		FollowShipments: l.followShipments,
+		FollowShipments: l.match.FollowShipments,
 		NoteLongStall:   l.noteLongStall,
 	})
 	l.rounds = rounds.New(term, rounds.Needs{
-		ProposeEffects: func(c *kernel.Call) { l.proposeEffects(callOf(c)) },
-		StandingWatch:  l.standingWatch,
-		AnswerRecheck:  func(c *kernel.Call) { l.answerRecheck(callOf(c)) },
-		WakeExpecting:  l.wakeExpecting,
+		ProposeEffects: func(c *kernel.Call) { l.match.ProposeEffects(&callOf(c).matching) },
+		StandingWatch:  l.match.StandingWatch,
+		AnswerRecheck:  func(c *kernel.Call) { l.match.AnswerRecheck(&callOf(c).matching) },
+		WakeExpecting:  l.match.WakeExpecting,
 		FollowPending:  l.followPending,
 		Widened:        l.wide.Widened,
 		SendOrders:     l.wide.SendOrders,
@@ -100,14 +114,14 @@ func (l *leader) connect() {
 	})
 	l.values = values.New(term, values.Needs{FollowRecovery: l.wide.FollowRecovery})
 	l.walks = walks.New(term, &h.walks, walks.Needs{
-		CountWaiters: l.countWaiters,
+		CountWaiters: l.match.CountWaiters,
 		MemoryBytes:  h.memoryBytes,
 		Replicas:     func() int { return len(h.memory.replicas) },
 		ServeMove:    func(c *kernel.Call) { l.serveTake(callOf(c)) },
-		DeclineOffer: func(c *kernel.Call) { l.decline(callOf(c).Token) },
+		DeclineOffer: func(c *kernel.Call) { l.match.Decline(callOf(c).Token) },
 	})
 	l.wide = wide.New(term, wide.Needs{
-		TurnAwayDirected:     l.turnAwayDirected,
+		TurnAwayDirected:     l.match.TurnAwayDirected,
 		TrimNext:             l.caps.TrimNext,
 		FollowClusterVersion: l.followClusterVersion,
 		ListBag:              func(space uint64, signature tuple.Signature, done func(error)) { h.ListBag(space, signature, done) },
@@ -120,6 +134,7 @@ func installFeatures() {
 	install(delays.Handlers, func(l *leader) *delays.Leader { return &l.delays })
 	install(inspect.Handlers, func(l *leader) *inspect.Leader { return &l.inspect })
 	install(leases.Handlers, func(l *leader) *leases.Leader { return &l.leases })
+	installRows(match.Handlers, func(l *leader, c *call) (*match.Leader, *match.Call) { return &l.match, &c.matching })
 	install(outbox.Handlers, func(l *leader) *outbox.Leader { return &l.outbox })
 	install(rounds.Handlers, func(l *leader) *rounds.Leader { return &l.rounds })
 	install(values.Handlers, func(l *leader) *values.Leader { return &l.values })
@@ -137,7 +152,7 @@ func (l *leader) stopFeatures() {
 	l.rounds.StopConversions()
 	l.stopBooking()
 	l.rounds.StopRounds()
-	l.withdrawReminders()
+	l.match.Stop()
 	l.delays.Stop()
 }
 

@@ -52,24 +52,11 @@ func (l *leader) forgetRecords() {
 		before = ago(limits.RecordAgeAfterStart)
 	}
 	// A taker gets its record long before it needs one, since it may be away in that round.
-	l.keepBlockedTakers(idleBefore)
+	l.match.KeepBlockedTakers(idleBefore)
 	if l.machine.Crowded() {
 		l.forgetting.spill = command.Spill{Before: idleBefore, Parts: l.spillParts()}
 	}
 	if !mustWait && l.machine.Forgets(before) {
 		l.proposeOwn(&command.Forget{Before: before})
-	}
-}
-
-// keepBlockedTakers gives a new record to each blocked request with a stamp before this one.
-func (l *leader) keepBlockedTakers(before uint64) {
-	for place := l.waiters.all.Front(); place != nil; place = place.Next() {
-		for taker := place.Value.(*group).takers.Front(); taker != nil; taker = taker.Next() {
-			for r := range taker.Value.(*call).Requests {
-				if r.Client != 0 && r.Name == "" && r.Stamp < before {
-					l.proposeOwn(&command.Keep{Request: *r})
-				}
-			}
-		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
+	"github.com/shardline/shardline/internal/core/shard/leader/match"
 )
 
 // handler is how a leader treats one kind of command. Each function is in the file of its
@@ -16,6 +17,12 @@ type handler struct {
 	serve action
 	// confirmed answers a call that has passed the read barrier.
 	confirmed action
+	// retried replaces confirmed for a logged command, which passes the barrier only to be given its recorded outcome.
+	retried action
+	// withdrawn precedes the Cancelled that replaces confirmed for a caller that has given up.
+	withdrawn action
+	// outlivesSpace has confirmed run even if the call's space has been dropped.
+	outlivesSpace bool
 	// diskFull changes a call that is about to be logged while a disk of the shard is full.
 	diskFull action
 	// applied answers a logged call. If it is nil, the caller just gets the outcome.
@@ -37,11 +44,11 @@ func init() {
 	handlers = [command.Kinds]handler{
 		// Writes
 		command.KindOut:     {serve: typed(l.serveOut), diskFull: typed(l.withholdOut), applied: l.outApplied},
-		command.KindUpdate:  {describe: typed(l.describeUpdate), serve: typed(l.serveUpdate), diskFull: typed(l.withholdUpdate)},
-		command.KindInquire: {serve: l.confirm, confirmed: typed(l.answerInquiry)},
+		command.KindUpdate:  {describe: describing((*match.Call).DescribeUpdate), serve: typed(l.serveUpdate), diskFull: typed(l.withholdUpdate)},
+		command.KindInquire: {serve: l.confirm, confirmed: typed(l.answerInquiry), outlivesSpace: true},
 
 		// Takes
-		command.KindTake:        {describe: typed(l.describeTake), serve: l.serveTake, diskFull: typed(l.withholdMove), applied: l.takeApplied},
+		command.KindTake:        {describe: describing((*match.Call).DescribeTake), serve: l.serveTake, diskFull: typed(l.withholdMove), retried: l.answerRetriedTake, applied: l.takeApplied},
 		command.KindClose:       {serve: l.propose, diskFull: typed(l.withholdClose)},
 		command.KindAcknowledge: {serve: l.serveAcknowledge},
 		command.KindMarkTaken:   {serve: l.propose},
@@ -55,37 +62,24 @@ func init() {
 		command.KindClaimCopy:      {describe: typed(l.describeCopy), serve: typed(l.serveClaimCopy)},
 
 		// Open takes
-		command.KindReserve: {serve: l.serveReserve, confirmed: l.answerReserve},
-		command.KindQueue:   {serve: l.serveQueue},
-		command.KindDecline: {serve: typed(l.serveDecline)},
 		command.KindAdvance: {serve: l.propose, diskFull: typed(l.withholdAdvance)},
-		command.KindHome:    {serve: l.confirm, confirmed: typed(l.answerHome)},
 
 		command.KindCheckRoom: {serve: l.confirm, confirmed: l.checkRoom},
 		command.KindFindNotes: {serve: l.confirm, confirmed: l.findNotes},
 		command.KindRedirect:  {serve: l.propose, diskFull: l.withholdRedirect},
 
 		// Reads and probes
-		command.KindRead:        {serve: typed(l.acceptRead), confirmed: l.serveRead},
 		command.KindBagVersions: {serve: l.confirm, confirmed: typed(l.answerVersions)},
-		command.KindWatch:       {serve: typed(l.acceptWatch), confirmed: l.serveRead},
-		command.KindMark:        {applied: l.markApplied},
-		command.KindRecheck:     {serve: l.confirm, confirmed: typed(l.recheck)},
 
 		// Reads of many tuples
 		command.KindCheckLeader: {serve: l.confirm, confirmed: func(_ *leader, c *call) { c.Answer(command.Outcome{Status: command.Done}) }},
 
 		// Finishes and their outboxes
-		command.KindSettle:  {describe: typed(l.describeSettle), serve: typed(l.serveSettle), diskFull: typed(l.withholdEffects), applied: l.settleApplied},
+		command.KindSettle:  {describe: describing((*match.Call).DescribeSettle), serve: typed(l.serveSettle), diskFull: typed(l.withholdEffects), applied: l.settleApplied},
 		command.KindDeliver: {serve: l.serveDeliver, applied: l.deliverApplied},
 		command.KindStandby: {serve: typed(l.serveStandby)},
 
-		// Leases
-		command.KindHurry:   {serve: l.serveHurry},
-		command.KindStarved: {serve: l.serveStarved},
-
 		// Priorities, delays and moves
-		command.KindSupply:   {serve: l.serveUrgency},
 		command.KindStep:     {serve: typed(l.serveStep)},
 		command.KindScout:    {serve: l.confirm, confirmed: typed(l.scout)},
 		command.KindTurn:     {serve: l.grantTurn},
@@ -94,8 +88,7 @@ func init() {
 		command.KindArrivals: {serve: l.confirm, confirmed: l.awaitArrivals},
 
 		// Updates of wide bags
-		command.KindSeek: {serve: typed(l.acceptSeek)},
-		command.KindTry:  {serve: l.proposeEffects, diskFull: l.noteDiskFull, applied: l.tryApplied},
+		command.KindTry: {serve: l.serveTry, diskFull: l.noteDiskFull, applied: l.tryApplied},
 
 		// Running messages
 		command.KindAwaitRuns: {serve: l.confirm, confirmed: l.serveAwaitRuns},
@@ -112,11 +105,6 @@ func init() {
 		command.KindAskStage:     {serve: l.confirm, confirmed: l.answerStage},
 		command.KindFindOpenJobs: {serve: l.confirm, confirmed: l.findOpenJobs},
 
-		// Paused bags
-		command.KindPause:      {serve: typed(l.servePause)},
-		command.KindReserveJob: {serve: typed(l.serveReserveJob)},
-		command.KindWatchJobs:  {serve: l.serveWatchJobs},
-
 		// Upkeep
 		command.KindKeep: {serve: l.propose},
 		command.KindDrop: {serve: l.propose, applied: l.dropApplied},
@@ -131,22 +119,34 @@ func (l *leader) run(a action, c *call) {
 	}
 }
 
+// describing adapts a method that sets what a call looks for.
+func describing[C command.Command](f func(*match.Call, C)) action {
+	return func(_ *leader, c *call) { f(&c.matching, c.Command.(C)) }
+}
+
 // install adds a feature's rows to the table. of returns a leader's instance of the feature.
 func install[F any](rows kernel.Handlers[F], of func(*leader) F) {
-	adapt := func(f func(F, *kernel.Call)) action {
+	installRows(rows, func(l *leader, c *call) (F, *kernel.Call) { return of(l), &c.Call })
+}
+
+func installRows[F, C any](rows map[command.Kind]kernel.Handler[F, C], parts func(*leader, *call) (F, C)) {
+	adapt := func(f func(F, C)) action {
 		if f == nil {
 			return nil
 		}
-		return func(l *leader, c *call) { f(of(l), &c.Call) }
+		return func(l *leader, c *call) { f(parts(l, c)) }
 	}
 	for kind, row := range rows {
 		h := &handlers[kind]
 		if h.serve != nil || h.applied != nil {
 			panic(fmt.Sprintf("command %d has two handlers", kind))
 		}
-		h.serve, h.confirmed, h.diskFull = adapt(row.Serve), adapt(row.Confirmed), adapt(row.DiskFull)
+		h.serve, h.confirmed, h.withdrawn, h.diskFull = adapt(row.Serve), adapt(row.Confirmed), adapt(row.Withdrawn), adapt(row.DiskFull)
 		if row.Applied != nil {
-			h.applied = func(l *leader, c *call, r result) { row.Applied(of(l), &c.Call, r.outcome) }
+			h.applied = func(l *leader, c *call, r result) {
+				feature, call := parts(l, c)
+				row.Applied(feature, call, r.outcome)
+			}
 		}
 	}
 }

@@ -115,20 +115,15 @@ func (l *leader) propose(c *call) {
 	if l.mayNeedDisk(c) {
 		last.data = machine.MarkCold(last.data)
 	}
-	l.noticeEarly(c)
+	l.match.NoticeEarly(&c.matching)
 	l.markDirty()
 }
 
 // refuseOversize ends a call that no entry can hold. Only a settle that is near several limits at once can be so large.
 func (l *leader) refuseOversize(c *call, size int) {
-	l.release(c.held)
-	c.held = nil
-	l.countPicked(-c.pickedBytes)
+	l.match.Abandon(&c.matching)
 	c.Answer(command.Refuse(errcode.New(errcode.TooLarge, "a command of %d bytes is over the log's limit of %d", size, commandBytes)))
 }
-
-// A pick of this many bytes outruns reading ahead, and one this far from its bag's end may be on disk.
-var bulkBytes, farTuples = threshold.Of[uint32](16<<10, 64), threshold.Of[uint64](1<<15, 2)
 
 // mayNeedDisk guesses whether applying c reads what is not in the replicas' memory.
 func (l *leader) mayNeedDisk(c *call) bool {
@@ -136,14 +131,7 @@ func (l *leader) mayNeedDisk(c *call) bool {
 	case c.Kind == command.KindPutPiece || c.Kind == command.KindDropPieces || c.Kind == command.KindDeleteValue:
 		return true
 	case p == nil || len(p.Spans) == 0:
-	case len(p.More) > 0 || c.step.walks():
-		return true
-	case c.Kind == command.KindUpdate:
-		// An update has a pick in a bag of few tuples only if those are large or on disk.
-		if bag := l.store.Bag(c.group.Bag.At(p.Priority)); p.Spans[0].First+farTuples < bag.Tail || bag.Live <= farTuples {
-			return true
-		}
-	case min(p.Spans[0].First, p.Spans[len(p.Spans)-1].First)+farTuples < c.held.tail && (p.Bytes >= bulkBytes || c.held.group.Pattern.Selective()):
+	case len(p.More) > 0 || c.step.walks() || l.match.IsColdPick(&c.matching):
 		return true
 	}
 	return c.IsNamed() || len(c.SearchHints) > 0 || c.Kind == command.KindTrim || c.Kind == command.KindOut && l.store.HasColdBags(c.Space)
@@ -195,11 +183,11 @@ func (l *leader) apply(data []byte) {
 	l.fences.applied++
 	l.host.Stats.Entries++
 	l.host.Stats.Commands += uint64(len(calls))
-	l.waiters.applying, l.lastRead = true, lastRead{}
+	l.match.BeginApplying()
 	l.machine.Enter(data)
 	l.prefetch(calls)
 	for _, c := range calls {
-		notice, insertedBefore := l.takeNotice(c), l.insertedBytes
+		notice, insertedBefore := l.match.TakeNotice(&c.matching), l.insertedBytes
 		l.applying = &c.Call
 		outcome, others := l.machine.Execute(&c.Logged)
 		l.applying = nil
@@ -209,12 +197,9 @@ func (l *leader) apply(data []byte) {
 		l.host.lent.noteOutcome(c, &outcome)
 		l.delays.CountCopies(&c.Call, l.insertedBytes-insertedBefore, &outcome, others)
 		l.applied(c, &outcome, others)
-		l.releaseReads(notice)
+		l.match.ReleaseReads(notice)
 	}
-	l.waiters.applying = false
-	clear(l.waiters.fields[:cap(l.waiters.fields)]) // They may point into the entry.
-	l.recheckProbes()
-	l.serveAwake()
+	l.match.EndApplying()
 	l.markDirty()
 }
 
@@ -226,61 +211,6 @@ func (l *leader) prefetch(calls []*call) {
 		}
 	}
 	l.machine.Prefetch()
-}
-
-// barrier holds reads until a majority has confirmed this leader since they came.
-// The applied state is then at least as new as anything acknowledged before them.
-type barrier struct {
-	unsent   []*call
-	inFlight [][]*call
-}
-
-// barriersInFlight makes batches of reads grow with the load.
-const barriersInFlight = 4
-
-// confirm serves a read that has just arrived, as soon as that is safe.
-func (l *leader) confirm(c *call) {
-	c.follows = l.lastNoticeFor(c)
-	isConfirmed := l.raft.ConfirmedBy(c.attestation)
-	if check, ok := c.Command.(*command.BagVersions); ok && !isConfirmed {
-		word := check.Expects
-		c.needsAttester = l.raft.ConfirmedBy(consensus.TermAttestation{Replica: word.Replica, Term: word.Term, IsHearsay: true, Start: consensus.Start(word.Start)})
-	}
-	if isConfirmed || c.needsAttester {
-		l.host.Stats.Reads++
-		l.serveConfirmed(c)
-	} else {
-		l.afterBarrier(c)
-	}
-}
-
-func (l *leader) afterBarrier(c *call) {
-	l.barrier.unsent = append(l.barrier.unsent, c)
-	l.markDirty()
-}
-
-func (l *leader) flushBarrier() bool {
-	b := &l.barrier
-	if len(b.unsent) == 0 || len(b.inFlight) >= barriersInFlight {
-		return false
-	}
-	b.inFlight, b.unsent = append(b.inFlight, b.unsent), nil
-	l.lastTicket++
-	l.raft.Confirm(l.lastTicket)
-	return true
-}
-
-func (l *leader) confirmed(ticket uint64) {
-	b := &l.barrier
-	for len(b.inFlight) > 0 && l.lastTicket-uint64(len(b.inFlight)) < ticket {
-		calls := b.inFlight[0]
-		b.inFlight = kernel.DropFirst(b.inFlight)
-		l.host.Stats.Reads += uint64(len(calls))
-		for _, c := range calls {
-			l.serveConfirmed(c)
-		}
-	}
-	l.markDirty()
 }
 
 // termLog is the log and the barrier as the features see them.

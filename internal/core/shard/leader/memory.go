@@ -45,10 +45,8 @@ type memoryWatch struct {
 	// excessBytes is what was past the share at the last tick, and had not come out of the reserve. A burst
 	// of claims can get there between two ticks, and that must not use up the reserve of the others.
 	excessBytes int
-	// waiterBytes is kept up by the leaders; see crowding.go.
-	waiterBytes   int
-	largePatterns map[patternID]*patternText
-	spills        uint32
+
+	spills uint32
 }
 
 func (h *Host) memoryBytes() int { return int(cmp.Or(h.MemoryBytes, 1<<30)) }
@@ -166,25 +164,13 @@ func (h *Host) useReserve(space uint64, bytes int) bool {
 	return fits
 }
 
-func (c *call) pickedCount() int {
-	if c.held == nil {
-		return c.want
-	}
-	return c.held.count
-}
-
 // withholdJobs takes a call's picked jobs back if there is no room for them. A Take is then refused,
 // and a Settle only ends its claims.
 func (l *leader) withholdJobs(c *call) {
-	if c.Pick == nil || c.lease == nil || l.host.useReserve(c.Space, machine.ClaimMemory(c.pickedCount(), int(c.Pick.Bytes))) {
+	if c.Pick == nil || c.Lease == nil || l.host.useReserve(c.Space, machine.ClaimMemory(c.PickedCount(), int(c.Pick.Bytes))) {
 		return
 	}
-	if l.dropPick(c); c.Kind == command.KindTake {
+	if l.match.DropPick(&c.matching); c.Kind == command.KindTake {
 		c.Become(&command.Close{Request: *c.Request(), Ending: command.Refused})
 	}
-}
-
-func (l *leader) dropPick(c *call) {
-	l.release(c.held)
-	c.held, c.Pick, c.Deferred = nil, nil, 0
 }

@@ -36,7 +36,7 @@ func (l *leader) serveStep(c *call, asked *command.Step) {
 	take.Ticket, take.Arrival = c.Ticket, c.Arrival
 	take.step = &bulkStep{Step: walks.NewStep(&asked.Take, asked.From, int(asked.Bytes))}
 	if asked.From.IsDraining && l.walks.IsOpposed(&take.step.Step, tuple.MustParsePattern(asked.Pattern)) {
-		l.proposeEnding(take, command.None)
+		l.match.ProposeEnding(&take.matching, command.None)
 		return
 	}
 	l.serveCall(take)
@@ -59,9 +59,7 @@ func (l *leader) serveRequeue(c *call, asked *command.Requeue) {
 func (l *leader) startWalk(c *call) {
 	s := c.step
 	c.Area, c.Pattern = s.Take.Area, s.Take.Pattern
-	if len(s.Place.Cursor) == 0 && !c.Withdrawn && l.expectsShipment(c, c.Space, tuple.MustParsePattern(c.Pattern)) {
-		c.Ticket.Await(c)
-		l.expecting.walks = append(l.expecting.walks, c)
+	if len(s.Place.Cursor) == 0 && l.match.AwaitsArrivals(&c.matching, func() { l.startWalk(c) }) {
 		return
 	}
 	l.walks.PickBatch(&c.Call, &s.Step, func() {
@@ -69,9 +67,9 @@ func (l *leader) startWalk(c *call) {
 		case s.isScout:
 			l.endScouting(c)
 		case s.IsEmpty(): // An earlier copy of the request may have taken a batch, which only the log can tell.
-			l.proposeEnding(c, command.None)
-		case !l.stopsAtLoad(c, nil):
-			c.Pick = s.AsPick(l.secretFor(c))
+			l.match.ProposeEnding(&c.matching, command.None)
+		case !l.match.StopsAtLoad(&c.matching, nil):
+			c.Pick = s.AsPick(l.match.SecretFor(&c.matching))
 			l.propose(c)
 		}
 	})
@@ -105,4 +103,26 @@ func (l *leader) answerStep(c *call, outcome *command.Outcome) {
 		finish.Receipts = slices.Concat(finish.Receipts, l.machine.MovedTo(s.Take.Move.Space))
 	}
 	l.outbox.AnswerOnReceipts(finish)
+}
+
+func (l *leader) awaitArrivals(c *call) {
+	l.awaitDelivery(c, &command.Outcome{Status: command.Done, Receipts: l.machine.MovedTo(c.Space)}, nil, 0)
+}
+
+func (l *leader) grantTurn(c *call) { c.Answer(command.Outcome{Status: command.Done}) }
+
+func (l *leader) serveShip(c *call, asked *command.Ship) {
+	take := l.newCall(&asked.Take)
+	take.Ticket, take.Arrival, take.step = c.Ticket, c.Arrival, c.step
+	take.BeginShipping(asked, c.refusal, take.step.walks())
+	take.Ticket.Await(take)
+	l.serveTake(take)
+}
+
+func (l *leader) findNotes(c *call) {
+	if l.machine.HasNotesIn(c.Space) {
+		c.Answer(command.Outcome{Status: command.Done})
+	} else {
+		c.Answer(command.Outcome{Status: command.None})
+	}
 }

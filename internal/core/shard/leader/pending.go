@@ -51,23 +51,17 @@ func (l *leader) releasesRequest(c *call) bool {
 		c.Answer(command.Refuse(wire.ErrDroppedMeanwhile))
 	case l.machine.IsPending(c.Request()) && (isUpdate || l.machine.IsSent(c.Request())):
 		return false
-	case l.decided(c).Status != command.Undecided:
-		c.Answer(l.decided(c))
-		l.answerTwins(c)
+	case l.match.Decided(&c.matching).Status != command.Undecided:
+		c.Answer(l.match.Decided(&c.matching))
+		l.match.AnswerTwins(&c.matching)
 	case !isUpdate:
 		l.propose(c)
 	case len(update.Update.Initial) == 0:
 		c.Answer(command.Outcome{Status: command.Wide})
 	default: // The copy that was pending has been cancelled.
-		l.serveUpdate(c, update)
+		l.match.ServeUpdate(&c.matching, update)
 	}
 	return true
-}
-
-func (l *leader) acceptSeek(c *call, asked *command.Seek) {
-	c.Become(&asked.Watch)
-	c.isSeek = true
-	l.acceptWatch(c, &asked.Watch)
 }
 
 func (l *leader) tryApplied(c *call, r result) {
@@ -113,10 +107,12 @@ func (l *leader) serveDeliver(c *call) {
 		}
 		c.Become(part)
 	}
-	l.proposeEffects(c)
+	l.match.ProposeEffects(&c.matching)
 }
 
 func (l *leader) deliverApplied(c *call, r result) {
-	l.wakeExpecting()
+	l.match.WakeExpecting()
 	l.confirmDelivery(c, r.outcome)
 }
+
+func (l *leader) serveTry(c *call) { l.match.ProposeEffects(&c.matching) }

@@ -42,8 +42,8 @@ func (l *leader) defersUpdate(c *call) bool {
 		return false
 	case len(l.updates.deferred) == 0 && l.takesPendingRoom(c):
 		return false
-	case c.group == nil: // If the home has its match, it needs no room.
-		l.enqueue(c)
+	case !c.HasSearched(): // If the home has its match, it needs no room.
+		l.match.Enqueue(&c.matching)
 	default:
 		l.updates.deferred = append(l.updates.deferred, l.waiting(c))
 	}

@@ -249,7 +249,7 @@ func (l *leader) refuseWrite(c *call, refusal string) {
 		return
 	}
 	if out, isOut := c.Command.(*command.Out); isOut && out.Attempt > 0 && out.Parcel.Shard != l.shard { // Its bag's home refuses it.
-		l.proposeEnding(c, command.Missed)
+		l.match.ProposeEnding(&c.matching, command.Missed)
 		return
 	}
 	if ship, isShip := c.Command.(*command.Ship); isShip { // It may have nothing left to move.
@@ -274,12 +274,12 @@ func (q *quota) refusal(size int64, effect string) string {
 // withholdForQuota changes a call that is about to be logged, if it would claim or keep an answer far above its space's limit.
 // A Settle then only ends its claims. It also refuses a move that has found a match for a full space.
 func (l *leader) withholdForQuota(c *call) {
-	if c.shipping != nil && c.shipping.refusal != "" && c.Pick != nil {
-		l.dropPick(c)
-		c.refuseForQuota(c.shipping.refusal)
+	if c.ShippingRefusal() != "" && c.Pick != nil {
+		l.match.DropPick(&c.matching)
+		c.refuseForQuota(c.ShippingRefusal())
 		return
 	}
-	q, claims := l.quotas.bySpace[c.Space], c.Pick != nil && c.lease != nil
+	q, claims := l.quotas.bySpace[c.Space], c.Pick != nil && c.Lease != nil
 	var refusal string
 	switch {
 	case (claims || c.Kind == command.KindUpdate && c.IsNamed()) && l.keepsFarTooMuch(q):
@@ -291,7 +291,7 @@ func (l *leader) withholdForQuota(c *call) {
 		return
 	}
 	if claims {
-		l.dropPick(c)
+		l.match.DropPick(&c.matching)
 	} else {
 		c.Decision = command.Decision{}
 	}
@@ -321,7 +321,7 @@ func (l *leader) isTooOldForClaims(at time.Duration) bool {
 // lacksSizeFor reports whether a claim must wait for this leader to hear what the other shards hold.
 func (l *leader) lacksSizeFor(c *call) bool {
 	q := l.quotas.bySpace[c.Space]
-	return q != nil && q.isUnsized && (c.Kind == command.KindReserveJob || c.lease != nil && c.Kind != command.KindSettle)
+	return q != nil && q.isUnsized && (c.Kind == command.KindReserveJob || c.Lease != nil && c.Kind != command.KindSettle)
 }
 
 func (l *leader) resumeClaims(q *quota) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
+	"github.com/shardline/shardline/internal/core/shard/leader/match"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -33,7 +34,7 @@ const (
 type lentRoom struct {
 	updateBytes, takeBytes int
 	// takes are those that won tuples, or may, and are not acknowledged yet.
-	takes map[requestID]loan
+	takes map[match.RequestID]loan
 }
 
 type loan struct {
@@ -71,26 +72,26 @@ func (l *leader) admitsTake(c *call, bytes int) bool {
 	if !l.term.OutOfRoom(l.shard) {
 		return true
 	}
-	lent, id := &l.host.lent, c.requestID()
+	lent, id := &l.host.lent, c.RequestID()
 	if lent.takeBytes >= kernel.MostLentBytes && !lent.isNextOfDrain(id) {
 		return false
 	}
 	if lent.takes == nil {
-		lent.takes = map[requestID]loan{}
+		lent.takes = map[match.RequestID]loan{}
 	}
-	id.name, bytes = strings.Clone(id.name), c.recordBytes(bytes)
+	id.Name, bytes = strings.Clone(id.Name), c.recordBytes(bytes)
 	lent.takeBytes += bytes - lent.takes[id].bytes
 	lent.takes[id] = loan{l, bytes}
 	return true
 }
 
-func (r *lentRoom) isNextOfDrain(id requestID) bool {
-	drain := wire.DrainOf(id.name)
+func (r *lentRoom) isNextOfDrain(id match.RequestID) bool {
+	drain := wire.DrainOf(id.Name)
 	if drain == "" {
 		return false
 	}
 	for other := range r.takes {
-		if other.name < id.name && wire.DrainOf(other.name) == drain {
+		if other.Name < id.Name && wire.DrainOf(other.Name) == drain {
 			return false
 		}
 	}
@@ -119,7 +120,7 @@ func (r *lentRoom) noteOutcome(c *call, outcome *command.Outcome) {
 
 // repay is for an Acknowledge.
 func (r *lentRoom) repay(c *call) {
-	id := c.requestID()
+	id := c.RequestID()
 	r.takeBytes -= r.takes[id].bytes
 	delete(r.takes, id)
 }
@@ -136,7 +137,7 @@ func (h *Host) forgiveLoans() {
 	if lent.takeBytes > 0 && !ledAny(h.node.OutOfRoom) {
 		lent.takeBytes, lent.takes = 0, nil
 	}
-	maps.DeleteFunc(lent.takes, func(_ requestID, l loan) bool {
+	maps.DeleteFunc(lent.takes, func(_ match.RequestID, l loan) bool {
 		if l.lender.term.Deposed {
 			lent.takeBytes -= l.bytes
 		}

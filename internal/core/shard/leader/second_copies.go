@@ -52,17 +52,17 @@ func (l *leader) mayCopyJob(holder uint64) bool {
 }
 
 func (l *leader) startsJobsOf(bag store.BagKey) bool {
-	return !l.paused.patterns.Hides(bag) && !l.host.memory.claimsFull && !l.refusesClaims(l.quotas.bySpace[bag.Space()])
+	return !l.match.IsPaused(bag) && !l.host.memory.claimsFull && !l.refusesClaims(l.quotas.bySpace[bag.Space()])
 }
 
-func (l *leader) describeCopy(c *call, asked *command.ClaimCopy) { c.lease = &asked.Lease }
+func (l *leader) describeCopy(c *call, asked *command.ClaimCopy) { c.Lease = &asked.Lease }
 
 func (l *leader) serveClaimCopy(c *call, asked *command.ClaimCopy) {
 	if !l.mayCopyJob(asked.Holder) {
-		l.proposeEnding(c, command.Missed)
+		l.match.ProposeEnding(&c.matching, command.Missed)
 		return
 	}
-	asked.Secret = l.secretFor(c)
+	asked.Secret = l.match.SecretFor(&c.matching)
 	c.Become(asked)
 	l.propose(c)
 }

@@ -27,7 +27,7 @@ func (l *leader) followSettings() {
 	}
 	s.view = view
 	l.caps.FollowCaps(view)
-	l.followPauses()
+	l.match.FollowPauses()
 	l.followQuotas()
 	l.serveEarlyCalls()
 }
@@ -66,7 +66,7 @@ func (l *leader) lacksSettingsFor(c *call) bool {
 		target, _ := c.growth()
 		return s.areOldFor(target)
 	default:
-		return c.lease != nil && s.areOldFor(c.Space)
+		return c.Lease != nil && s.areOldFor(c.Space)
 	}
 }
 
@@ -90,5 +90,5 @@ func (c *call) allowWithdrawal() {
 func (l *leader) startSettings() {
 	l.followQuotas()
 	l.inheritSettings()
-	l.inheritPauses()
+	l.match.InheritPauses()
 }

@@ -116,6 +116,6 @@ func (l *leader) tickStandIns(q *quota) {
 			q.covered--
 		}
 		l.useStandIns(w.call, q, w.trials)
-		l.proposeEffects(w.call)
+		l.match.ProposeEffects(&w.call.matching)
 	}
 }

@@ -30,7 +30,7 @@ func (l *leader) serveSettle(c *call, settle *command.Settle) {
 		stalled, holdsAll = l.crowdedHomes(settle), false
 	}
 	if len(stalled) == 0 {
-		l.proposeEffects(c)
+		l.match.ProposeEffects(&c.matching)
 		return
 	}
 	if !holdsAll && len(settle.Requests) > 1 { // The gateway sends them again one by one.

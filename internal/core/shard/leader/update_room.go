@@ -75,7 +75,7 @@ func (l *leader) refuseGrowingTrials(c *call, try *command.Try, refusal string) 
 	} else {
 		c.DiskFull = true
 	}
-	l.proposeEffects(c)
+	l.match.ProposeEffects(&c.matching)
 }
 
 // explainRefusals names the quota in the outcomes of a Try.

@@ -5,17 +5,17 @@ import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
 var leaderBugs = []Bug{
 	{
 		Name:   "stale-leader-reads",
-		edits:  []edit{{"internal/core/shard/leader/log.go", "l.barrier.unsent = append(l.barrier.unsent, c)", "if c.Kind == command.KindRead {\nl.serveConfirmed(c)\nreturn\n}\nl.barrier.unsent = append(l.barrier.unsent, c)"}},
+		edits:  []edit{{"internal/core/shard/leader/barrier.go", "l.barrier.unsent = append(l.barrier.unsent, c)", "if c.Kind == command.KindRead {\nl.serveConfirmed(c)\nreturn\n}\nl.barrier.unsent = append(l.barrier.unsent, c)"}},
 		faults: "thaw-alone,isolate", flags: []string{"--workloads=parameters,counters"}, breaks: falseNone,
 	},
 	{
 		Name:   "lost-wake-up",
-		edits:  []edit{{"internal/core/shard/leader/waiters.go", "if g.takers.Len() > 0 {\n\t\t\tl.wake(g)", "if g.takers.Len() > 1 {\n\t\t\tl.wake(g)"}},
+		edits:  []edit{{"internal/core/shard/leader/match/waiters.go", "if g.takers.Len() > 0 {\n\t\t\tl.wake(g)", "if g.takers.Len() > 1 {\n\t\t\tl.wake(g)"}},
 		faults: "", flags: []string{"--workloads=wake"}, breaks: []verdict.Promise{verdict.Live},
 	},
 	{
 		Name:   "stranded-reservation",
-		edits:  []edit{{"internal/core/shard/leader/reservations.go", "l.decline(held.token)", ""}},
+		edits:  []edit{{"internal/core/shard/leader/match/reservations.go", "l.Decline(held.token)", ""}},
 		faults: "cut-gateway,drop-replies", flags: []string{"--workloads=bags,wake"}, breaks: []verdict.Promise{verdict.Live, verdict.NoLeftovers},
 	},
 	{
@@ -26,11 +26,11 @@ var leaderBugs = []Bug{
 	{
 		// The claim stands when the finish is proposed, but a release may be ahead of it in the log.
 		Name: "results-sent-before-the-finish-commits",
-		edits: []edit{{"internal/core/shard/leader/settle.go", "func (l *leader) proposeSettle(c *call) {", `func (l *leader) proposeSettle(c *call) {
-			if s := c.settle(); len(s.Messages) > 0 && l.machine.Claim(s.Claims[0]) != nil && !l.leases.IsExpiring(s.Claims[0]) {
+		edits: []edit{{"internal/core/shard/leader/match/next_jobs.go", "func (l *Leader) proposeSettle(c *Call) {", `func (l *Leader) proposeSettle(c *Call) {
+			if s := c.settle(); len(s.Messages) > 0 && l.Machine.Claim(s.claims[0]) != nil && !l.leases.IsExpiring(s.claims[0]) {
 				opened, _ := new(command.Opener).Open(&s.Messages[0])
-				request := command.Request{Space: c.Space, Client: l.term.Env.Random() | 1, Seq: 1, Stamp: s.Requests[0].Stamp}
-				l.term.Links.Call(s.Messages[0].Shard, &command.Out{Request: request, Parcel: *opened}, func(*command.Answer) { l.proposeSettle(c) })
+				request := command.Request{Space: c.Space, Client: l.Env.Random() | 1, Seq: 1, Stamp: s.Requests[0].Stamp}
+				l.Links.Call(s.Messages[0].Shard, &command.Out{Request: request, Parcel: *opened}, func(*command.Answer) { l.proposeSettle(c) })
 				c.Encoded, s.Shares, s.Messages = nil, nil, s.Messages[1:]
 				return
 			}`},

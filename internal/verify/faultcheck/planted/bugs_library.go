@@ -74,7 +74,7 @@ var libraryBugs = []Bug{
 	},
 	{
 		Name:  "claim-ahead-empties-the-bag",
-		edits: []edit{{"internal/core/shard/leader/ahead.go", "return min(c.want, max(0, free-claimed+1)/2)", "return c.want"}},
+		edits: []edit{{"internal/core/shard/leader/match/ahead.go", "return min(c.want, max(0, free-claimed+1)/2)", "return c.want"}},
 		test:  inSimulatedLoops("jobs ahead, of at most"),
 	},
 	{

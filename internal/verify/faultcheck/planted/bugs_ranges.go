@@ -14,7 +14,7 @@ var rangeBugs = []Bug{
 	},
 	{
 		Name:  "range-sleeps-through-its-bound",
-		edits: []edit{{"internal/core/shard/leader/ranges.go", "v.Low > highest", "v.Low >= highest"}},
+		edits: []edit{{"internal/core/shard/leader/match/ranges.go", "v.Low > highest", "v.Low >= highest"}},
 		test:  goTest{"./internal/verify/sim", "TestSimulation", "failed"},
 	},
 	{
@@ -24,12 +24,12 @@ var rangeBugs = []Bug{
 	},
 	{
 		Name:  "ranges-share-a-queue",
-		edits: []edit{{"internal/core/shard/leader/waiters.go", "w.key = appendRangeKey(w.key, fields)", ""}},
+		edits: []edit{{"internal/core/shard/leader/match/waiters.go", "w.key = appendRangeKey(w.key, fields)", ""}},
 		test:  goTest{leaderTests, "TestAShardBehavesLikeTheModel", "Not equal"},
 	},
 	{
 		Name:  "rivals-never-wake",
-		edits: []edit{{"internal/core/shard/leader/waiters.go", "l.wakeRivals(contested)", "_ = contested"}},
+		edits: []edit{{"internal/core/shard/leader/match/waiters.go", "l.wakeRivals(contested)", "_ = contested"}},
 		test:  goTest{leaderTests, "TestATupleThatItsOldestTakerLeavesGoesToAnother", "Not equal"},
 	},
 	{

@@ -31,12 +31,12 @@ var readBugs = []Bug{
 	},
 	{
 		Name:  "read-passes-a-noticed-claim",
-		edits: []edit{{"internal/core/shard/leader/reads.go", "case c.follows != nil && !c.follows.isApplied:", "case false:"}},
+		edits: []edit{{"internal/core/shard/leader/match/notices.go", "awaits := c.follows != nil && !c.follows.isApplied", "awaits := false"}},
 		test:  goTest{"./internal/verify/sim", "TestAJobSeenUnclaimedReadsWhatWasWrittenBefore", "got a stale read"},
 	},
 	{
 		Name:  "notice-outlives-its-pick",
-		edits: []edit{{"internal/core/shard/leader/notices.go", "count > 0 && first == picked", "count > 0 || first == picked"}},
+		edits: []edit{{"internal/core/shard/leader/match/notices.go", "count > 0 && first == picked", "count > 0 || first == picked"}},
 		test:  goTest{"./internal/core/shard/leader", "TestANoticeDoesNotHoldForAJobThatIsYoungerThanIt", "older than its job"},
 	},
 	{

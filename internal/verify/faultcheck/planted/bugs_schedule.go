@@ -4,7 +4,7 @@ package planted
 var scheduleBugs = []Bug{
 	{
 		Name:  "probe-confirms-a-wait",
-		edits: []edit{{"internal/core/shard/leader/reads.go", "c.watch ^= waitTokenBit", ""}},
+		edits: []edit{{"internal/core/shard/leader/match/reads.go", "c.watch ^= waitTokenBit", ""}},
 		test:  goTest{"./internal/core/shard/leader", "TestAWaitHearsOfATupleThatIsDelayedAfterItBegan", "has confirmed a wait"},
 	},
 	{
@@ -29,7 +29,7 @@ var scheduleBugs = []Bug{
 	},
 	{
 		Name:  "searching-read-takes-a-lower-priority",
-		edits: []edit{{"internal/core/shard/leader/waiters.go", "len(g.undecided) == 0 ||", "true ||"}},
+		edits: []edit{{"internal/core/shard/leader/match/waiters.go", "len(g.undecided) == 0 ||", "true ||"}},
 		test:  goTest{"./internal/core/shard/leader", "TestAReadThatIsStillSearchingIgnoresALowerPriority", "Not equal"},
 	},
 	{
@@ -49,7 +49,7 @@ var scheduleBugs = []Bug{
 	},
 	{
 		Name:  "wait-overlooks-delayed-tuples",
-		edits: []edit{{"internal/core/shard/leader/waits.go", "if !l.machine.HasDelayed(g.Space) ||", "if true ||"}},
+		edits: []edit{{"internal/core/shard/leader/match/waits.go", "if !l.Machine.HasDelayed(g.Space) ||", "if true ||"}},
 		test:  goTest{"./internal/verify/sim", "TestSimulation", "was overlooked"},
 	},
 	{

@@ -26,7 +26,7 @@ var settleBugs = []Bug{
 	},
 	{
 		Name:  "merged-finish-misses-a-free-job",
-		edits: []edit{{"internal/core/shard/leader/takes.go", "c.Deferred = unserved(c.settle(), held)", ""}},
+		edits: []edit{{"internal/core/shard/leader/match/takes.go", "c.Deferred = unserved(c.settle(), held)", ""}},
 		test:  goTest{"./internal/core/shard/leader", "TestAMergedFinishIsNotToldThatNoJobIsFreeWhileOneIs", "Not equal"},
 	},
 	{
@@ -51,7 +51,7 @@ var settleBugs = []Bug{
 	},
 	{
 		Name:  "jobs-ahead-are-hoarded",
-		edits: []edit{{"internal/core/shard/leader/ahead.go", "return min(c.want, max(0, free-claimed+1)/2)", "return c.want"}},
+		edits: []edit{{"internal/core/shard/leader/match/ahead.go", "return min(c.want, max(0, free-claimed+1)/2)", "return c.want"}},
 		test:  goTest{"./internal/core/shard/leader", "TestJobsAheadAreGrantedOnlyWhileFreeJobsOutnumberClaimedOnes", "Not equal"},
 	},
 	{

@@ -10,7 +10,7 @@ var pauseSimulation = goTest{"./internal/verify/sim", "TestPauses", "while its b
 var sharingBugs = []Bug{
 	{
 		Name:   "new-job-wakes-a-paused-claim",
-		edits:  []edit{{leaderDir + "waiters.go", " && !class.paused.Hides(bag)", ""}},
+		edits:  []edit{{leaderDir + "match/waiters.go", " && !class.paused.Hides(bag)", ""}},
 		faults: "", flags: []string{"--workloads=pauses"}, breaks: []verdict.Promise{verdict.StaysPaused},
 	},
 	{
@@ -20,12 +20,12 @@ var sharingBugs = []Bug{
 	},
 	{
 		Name:  "claim-swaps-for-a-paused-offer",
-		edits: []edit{{leaderDir + "reservations.go", "g.Paused.Hides(bag)", "false"}},
+		edits: []edit{{leaderDir + "match/reservations.go", "g.Paused.Hides(bag)", "false"}},
 		test:  pauseSimulation,
 	},
 	{
 		Name:  "new-leader-forgets-a-pause",
-		edits: []edit{{leaderDir + "paused_bags.go", "l.paused.adopt(pause)", "_ = pause"}},
+		edits: []edit{{leaderDir + "match/paused_bags.go", "l.paused.adopt(pause)", "_ = pause"}},
 		test:  leaderTest("TestALeaderWithoutTheCatalogKeepsAPause"),
 	},
 	{

@@ -6,17 +6,17 @@ import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
 var shortcutBugs = []Bug{
 	{
 		Name:   "second-update-changes-the-newest",
-		edits:  []edit{{"internal/core/shard/leader/oldest.go", "From: s.next,", "From: l.store.Bag(bag).Tail,"}},
+		edits:  []edit{{"internal/core/shard/leader/match/oldest.go", "From: s.next,", "From: l.Store.Bag(bag).Tail,"}},
 		faults: "", flags: []string{"--workloads=oldest", "--small-thresholds"}, breaks: []verdict.Promise{verdict.Linearizable},
 	},
 	{
 		Name:  "keep-best-checked-against-the-newest",
-		edits: []edit{{"internal/core/shard/leader/queues.go", "return &c.group.peekers", "return &c.group.readers"}},
+		edits: []edit{{"internal/core/shard/leader/match/queues.go", "return &c.group.peekers", "return &c.group.readers"}},
 		test:  goTest{"./internal/core/shard/leader", "TestAReadThatDoesNotBlockGetsTheOldestMatchWhileNewerOnesArrive", "Not equal"},
 	},
 	{
 		Name:  "finish-skips-the-search-for-its-next-job",
-		edits: []edit{{"internal/core/shard/leader/settle.go", "\tif want == 0 || g.free.Exhausted() {\n\t\tl.propose(c)", "\tif true {\n\t\tl.propose(c)"}},
+		edits: []edit{{"internal/core/shard/leader/match/next_jobs.go", "\tif want == 0 || g.free.Exhausted() {\n\t\tl.Propose(&c.Call)", "\tif true {\n\t\tl.Propose(&c.Call)"}},
 		test:  goTest{"./internal/core/shard/leader", "TestAFinishWaitsForTheSearchForItsNextJob", "Not equal"},
 	},
 	{

@@ -23,7 +23,7 @@ var siteBugs = []Bug{
 	},
 	{
 		Name:  "waiting-worker-is-ignored",
-		edits: []edit{{leaderDir + "wanted.go", "case !c.blocked:", "case true:"}},
+		edits: []edit{{leaderDir + "match/wanted.go", "case !c.blocked:", "case true:"}},
 		test:  goTest{"./internal/verify/sim", "TestSites", "the campaign did not end"},
 	},
 	{

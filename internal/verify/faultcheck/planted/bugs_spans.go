@@ -99,7 +99,7 @@ var spanBugs = []Bug{
 	},
 	{
 		Name:  "copies-of-a-wide-bag-are-confirmed",
-		edits: []edit{{leaderDir + "directed.go", `if bag != "" && l.machine.Epoch`, "if false && l.machine.Epoch"}},
+		edits: []edit{{leaderDir + "match/directed.go", `if bag != "" && l.Machine.Epoch`, "if false && l.Machine.Epoch"}},
 		test:  leaderTest("TestAWideHomeRunsNoFirstAttemptButKeepsThoseThatRan"),
 	},
 	{

@@ -38,7 +38,7 @@ var steeringBugs = []Bug{
 	},
 	{
 		Name:  "wait-overlooks-delayed-tuples-under-load",
-		edits: []edit{{leaderDir + "waits.go", "if !l.machine.HasDelayed(g.Space) ||", "if true ||"}, {"internal/core/gateway/campaign/verdict.go", "o.hasNews || a.Outcome.Count+a.Claimed+a.Delayed > 0", "o.hasNews || a.Outcome.Count+a.Claimed > 0"}},
+		edits: []edit{{leaderDir + "match/waits.go", "if !l.Machine.HasDelayed(g.Space) ||", "if true ||"}, {"internal/core/gateway/campaign/verdict.go", "o.hasNews || a.Outcome.Count+a.Claimed+a.Delayed > 0", "o.hasNews || a.Outcome.Count+a.Claimed > 0"}},
 		flags: []string{"--workloads=delays"}, breaks: waitEndsEarly,
 	},
 	{
@@ -60,7 +60,7 @@ var steeringBugs = []Bug{
 		Name: "move-ends-before-its-tuples-arrive-under-load",
 		edits: []edit{
 			{machineDir + "moves/move.go", "return outcome\n}\n\n// place", "outcome.Receipts = nil\nreturn outcome\n}\n\n// place"},
-			{leaderDir + "shipments.go", ", Receipts: l.machine.MovedTo(c.Space)", ""},
+			{leaderDir + "moves.go", ", Receipts: l.machine.MovedTo(c.Space)", ""},
 			{leaderDir + "moves.go", "if next.IsDone && s.Take.Ships() {", "if false {"},
 		},
 		// The announcement waits out a slow or failed target. Only a slow link between two leaders delays the tuples more than a count.
@@ -68,7 +68,7 @@ var steeringBugs = []Bug{
 	},
 	{
 		Name:  "probe-ignores-an-announced-batch",
-		edits: []edit{{leaderDir + "expected.go", "if len(expected) == 0 ||", "if true ||"}},
+		edits: []edit{{leaderDir + "match/expected.go", "if len(expected) == 0 ||", "if true ||"}},
 		test:  goTest{"./internal/core/shard/leader", "TestProbesWaitForTheShipmentsThatWereAnnounced", "Not equal"},
 	},
 	{
@@ -78,7 +78,7 @@ var steeringBugs = []Bug{
 	},
 	{
 		Name:  "range-sleeps-through-its-bound-under-load",
-		edits: []edit{{leaderDir + "ranges.go", "v.Low > highest", "v.Low >= highest"}},
+		edits: []edit{{leaderDir + "match/ranges.go", "v.Low > highest", "v.Low >= highest"}},
 		flags: []string{"--workloads=bounds"}, breaks: []verdict.Promise{verdict.Live},
 	},
 	{
@@ -122,7 +122,7 @@ var steeringBugs = []Bug{
 	},
 	{
 		Name:  "inp-waits-behind-blocked-takers",
-		edits: []edit{{leaderDir + "reads.go", "g.takers.MoveToFront(c.place)", ""}},
+		edits: []edit{{leaderDir + "match/reads.go", "g.takers.MoveToFront(c.place)", ""}},
 		test:  goTest{leaderTests, "TestAnInpWhoseOnlyMatchIsGoingToABlockedTakerGetsTheNext", "waited behind a blocked taker"},
 	},
 	{

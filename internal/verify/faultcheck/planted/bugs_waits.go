@@ -9,7 +9,7 @@ var waitBugs = []Bug{
 	},
 	{
 		Name:  "silent-node-keeps-winning-offers",
-		edits: []edit{{"internal/core/shard/leader/reservations.go", "r.ignoredAt[held.offeredTo] = held.offeredAt", ""}},
+		edits: []edit{{"internal/core/shard/leader/match/reservations.go", "r.ignoredAt[held.offeredTo] = held.offeredAt", ""}},
 		test:  goTest{"./internal/verify/sim", "TestASilentNodesTakersHoldUpAMatchOnlyOnce", "the live taker got"},
 	},
 	{

@@ -62,7 +62,7 @@ func (l *Leader) inspectClaims(activity *command.Activity, bag store.BagKey, mos
 	oldest = append(oldest, slices.DeleteFunc(ofClients, func(c *machine.Claim) bool { return slices.Contains(oldest, c) })...)
 	for _, claim := range oldest {
 		job := l.describeClaim(claim)
-		if len(claim.Tuple) <= ReportedBytes {
+		if len(claim.Tuple) <= reportedBytes {
 			job.Tuple = claim.Tuple
 		}
 		activity.Oldest = append(activity.Oldest, job)

@@ -28,7 +28,7 @@ type failures struct {
 
 // Failed sees every failed try, also one that costs its job nothing, whose reason is [machine.PassedOver].
 func (l *Leader) Failed(bag store.BagKey, reason string) {
-	if len(bag) > ReportedBytes {
+	if len(bag) > reportedBytes {
 		return
 	}
 	before, known := l.failures[bag]

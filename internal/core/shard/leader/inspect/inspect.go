@@ -23,8 +23,8 @@ const (
 	reportedRows  = 32
 	// A keyed or wide bag has parts on many shards, and its sum is wrong if one of them leaves it out.
 	reportedSpreadRows = 1024
-	ReportedBytes      = 512 // longer patterns are left out
-	InspectedQueue     = 4096
+	reportedBytes      = 512 // longer patterns are left out
+	inspectedQueue     = 4096
 	reportedLoads      = 256
 	// markerBytes has room for a load's name and the longest path.
 	markerBytes = 8 << 10
@@ -176,7 +176,7 @@ func (l *Leader) largest(rows map[store.BagKey]*admin.Bag) []store.BagKey {
 	var plain, spread []store.BagKey
 	for _, bag := range slices.Sorted(maps.Keys(rows)) {
 		switch {
-		case len(bag) > ReportedBytes:
+		case len(bag) > reportedBytes:
 		case l.IsSpread(bag), rows[bag].Discarded > 0:
 			spread = append(spread, bag)
 		default:
@@ -193,7 +193,7 @@ func (l *Leader) largest(rows map[store.BagKey]*admin.Bag) []store.BagKey {
 func (l *Leader) report(x *inspection) {
 	chosen := l.largest(x.rows)
 	loads, loadsCut := l.inspectLoads()
-	report := l.needs.DescribeWaiters()
+	report := l.needs.DescribeWaiters(inspectedQueue, reportedBytes)
 	report.Blocked = top(report.Blocked, reportedRows, func(b admin.Blocked) uint64 { return b.Waiters })
 	report.Loads, report.Cut = loads, x.cut || loadsCut || len(chosen) < len(x.rows)
 	rows, _ := l.tallyRows(chosen)
@@ -228,7 +228,7 @@ var LoadMarkers = tuple.AppendSignature(nil, []tuple.Field{{Kind: tuple.String, 
 
 // inspectLoads also reports whether it left any out. Clients write the markers, so their number and size prove nothing.
 func (l *Leader) inspectLoads() (loads []admin.Load, cut bool) {
-	shorten := func(text string) string { return strings.ToValidUTF8(text[:min(len(text), ReportedBytes)], "") }
+	shorten := func(text string) string { return strings.ToValidUTF8(text[:min(len(text), reportedBytes)], "") }
 	for _, space := range l.Store.Spaces() {
 		bag, from := store.NewBagKey(space, wire.Loading, LoadMarkers), uint64(0)
 		for row := 0; ; row++ {
@@ -265,7 +265,7 @@ func (l *Leader) CountWritten(bag store.BagKey, count int) {
 	if len(l.written) >= trackedBags {
 		clear(l.written)
 	}
-	if len(bag) <= ReportedBytes {
+	if len(bag) <= reportedBytes {
 		l.written[bag.At(0)] += uint64(count)
 	}
 }

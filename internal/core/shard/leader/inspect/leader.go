@@ -23,7 +23,7 @@ type Leader struct {
 // Needs is what this feature asks of the rest of the leader.
 type Needs struct {
 	// DescribeWaiters returns a report with only the blocked patterns, in any order, and the counters of matching.
-	DescribeWaiters func() admin.Bags
+	DescribeWaiters func(mostPatterns, mostBytes int) admin.Bags
 	IsPaused        func(store.BagKey) bool
 	// RefusesClaims reports whether a space is too far over its quota to start jobs.
 	RefusesClaims func(space uint64) bool

@@ -248,3 +248,6 @@ func (b *Budget) AddLoad(cost uint64) { b.load += cost }
 
 // AddPicked counts the bytes that large takes have picked, and the log has yet to remove.
 func (b *Budget) AddPicked(bytes int) { b.pickedBytes += bytes }
+
+// SearchTime is how long a move looks for further matches once it has one. Each batch costs several round trips.
+const SearchTime = 100 * time.Millisecond

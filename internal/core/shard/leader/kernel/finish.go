@@ -1,6 +1,10 @@
 package kernel
 
-import "github.com/shardline/shardline/internal/core/shard/command"
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+)
 
 // Finish is a call that has been applied, and whose answer waits for the messages that Receipts name.
 type Finish struct {
@@ -24,4 +28,14 @@ func (f *Finish) EndsIfWithdrawn() bool {
 	}
 	f.Call.Reply(&f.Answer)
 	return true
+}
+
+// Receiver is what a sender knows of its shard.
+type Receiver struct {
+	// Arrived is the position of the last message that it has stored.
+	Arrived uint64
+	// IsFull says that it has turned the last delivery away for want of room.
+	IsFull, IsStalled bool
+	// Outage is how long it has been silent, or has stored nothing that it was sent.
+	Outage time.Duration
 }

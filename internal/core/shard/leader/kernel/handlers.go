@@ -2,20 +2,22 @@ package kernel
 
 import "github.com/shardline/shardline/internal/core/shard/command"
 
-// Handler is how the feature F treats one kind of command. Each function may be nil.
-type Handler[F any] struct {
+// Handler is how the feature F treats one kind of command. C is its type of call. Each function may be nil.
+type Handler[F, C any] struct {
 	// Serve takes a call that has just arrived. If it is nil, only a leader may make the command.
-	Serve func(F, *Call)
+	Serve func(F, C)
 	// Confirmed answers a call that has passed the read barrier.
-	Confirmed func(F, *Call)
+	Confirmed func(F, C)
+	// Withdrawn precedes the Cancelled that replaces Confirmed for a caller that has given up.
+	Withdrawn func(F, C)
 	// DiskFull changes a call that is about to be logged while a disk of the shard is full.
-	DiskFull func(F, *Call)
+	DiskFull func(F, C)
 	// Applied answers a logged call. If it is nil, the caller just gets the outcome.
-	Applied func(F, *Call, command.Outcome)
+	Applied func(F, C, command.Outcome)
 }
 
 // Handlers has a row for each command that a feature serves.
-type Handlers[F any] map[command.Kind]Handler[F]
+type Handlers[F any] map[command.Kind]Handler[F, *Call]
 
 // Typed adapts a function that takes the call's command too.
 func Typed[F any, C command.Command](f func(F, *Call, C)) func(F, *Call) {

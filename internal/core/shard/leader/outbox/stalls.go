@@ -134,23 +134,13 @@ func (l *Leader) AllStalledBytes() (bytes int) {
 	return bytes
 }
 
-// receiverState is what a sender knows of its shard.
-type receiverState struct {
-	// Arrived is the position of the last message that it has stored.
-	Arrived uint64
-	// IsFull says that it has turned the last delivery away for want of room.
-	IsFull, IsStalled bool
-	// Outage is how long it has been silent, or has stored nothing that it was sent.
-	Outage time.Duration
-}
-
 // Receiver tells how the deliveries to a shard are going.
-func (l *Leader) Receiver(shard uint32) receiverState {
+func (l *Leader) Receiver(shard uint32) kernel.Receiver {
 	c, outage := l.sender(shard), l.Links.Silence(shard)
 	if c.stall.isRefused {
 		outage = l.Now() - c.stall.since
 	}
-	return receiverState{c.arrived, c.isFull, c.stall.on, outage}
+	return kernel.Receiver{Arrived: c.arrived, IsFull: c.isFull, IsStalled: c.stall.on, Outage: outage}
 }
 
 // longStall is longer than an election or a restart takes.

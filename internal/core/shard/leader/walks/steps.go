@@ -71,7 +71,7 @@ func (l *Leader) walkOn(c *kernel.Call, s *Step, done func()) {
 	s.budget = kernel.StepBudget
 	l.fillPage(c, s.pager, l.QueueSearch, s.pick, func() {
 		if s.count > 0 && s.searchEnd == 0 {
-			s.searchEnd = l.Now() + SearchTime
+			s.searchEnd = l.Now() + kernel.SearchTime
 		}
 		if !s.ended && (s.count == 0 || s.canGrow() && l.Now() < s.searchEnd) {
 			l.walkOn(c, s, done)
@@ -169,9 +169,6 @@ func (l *Leader) IsOpposed(s *Step, pattern *tuple.Pattern) bool {
 	}
 	return false
 }
-
-// SearchTime is how long a move looks for further matches once it has one. Each batch costs several round trips.
-const SearchTime = 100 * time.Millisecond
 
 // AsPick describes the batch for the log. It must not be empty.
 func (s *Step) AsPick(secret uint64) *command.Pick {

@@ -1,0 +1,60 @@
+package match
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/leader/search"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// After a wait, its client looks for parked jobs, and for jobs with the other kind of number. That is up to a dozen counts
+// of all the wait's shards. Mostly a shard has no bag that could hold either, and says so as it confirms the wait's watch.
+
+// glancedBags bounds the bags of an area that a shard looks at for that.
+const glancedBags = 8
+
+// lackOf says only what needs neither a search nor the disk.
+func (l *Leader) lackOf(space uint64, p *tuple.Pattern) (lack wire.Lack) {
+	if l.lacksBags(space, wire.Parked, p, func(tuple.Signature) bool { return true }) {
+		lack |= wire.LacksParked
+	}
+	fields := slices.Clone(p.Fields)
+	for i, field := range fields {
+		if field.Kind.IsNumber() {
+			fields[i] = tuple.Field{Kind: tuple.Any, Wild: true}
+		} else if i > 0 {
+			fields[i] = tuple.Field{Kind: field.Kind, Wild: true}
+		}
+	}
+	loose := tuple.MustParsePattern(tuple.AppendFields(nil, fields))
+	hasOtherNumbers := func(s tuple.Signature) bool {
+		for i, kind := range s.Shape()[1:] {
+			if p.Fields[i].Kind.IsNumber() && !tuple.Kind(kind).IsNumber() {
+				return false
+			}
+		}
+		return !p.AdmitsShape(s.Shape())
+	}
+	if l.lacksBags(space, wire.Delayed, loose, hasOtherNumbers) && l.lacksBags(space, wire.Waiting, loose, hasOtherNumbers) {
+		lack |= wire.LacksOtherNumbers
+	}
+	return lack
+}
+
+// lacksBags reports whether a glance shows that no bag which a pattern admits is wanted.
+func (l *Leader) lacksBags(space uint64, area wire.Area, p *tuple.Pattern, isWanted func(tuple.Signature) bool) bool {
+	q, reader := search.Query{Space: space, Area: area, Pattern: p, Machine: l.Machine}, new(store.Reader)
+	var bag store.BagKey
+	for range glancedBags {
+		var found bool
+		if bag, found = q.NextBag(reader, l.Store, bag); !found {
+			return true
+		}
+		if reader.Waiting() || isWanted(bag.Signature()) {
+			break
+		}
+	}
+	return false
+}
