@@ -99,6 +99,14 @@ linters:
             - github.com/shardline/shardline/internal/core/gateway/span
           deny:
             - {pkg: github.com/shardline/shardline/internal/core/gateway, desc: the kernel knows rooms only through interfaces}
+        leader-features:
+          files: ["**/core/shard/leader/*/*.go", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/shardline/shardline/internal/core/shard/leader/kernel
+            - github.com/shardline/shardline/internal/core/shard/leader/search
+          deny:
+            - {pkg: github.com/shardline/shardline/internal/core/shard/leader, desc: "ask for it in Needs, and wire that in leader/features.go"}
         request-path:
           files: ["**/core/gateway/**", "**/core/link/**", "**/core/shard/**", "!$test"]
           list-mode: lax

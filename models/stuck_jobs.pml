@@ -1,4 +1,4 @@
-/* Jobs whose values fill a disk (internal/core/shard/leader/stuck_jobs.go).
+/* Jobs whose values fill a disk (internal/core/shard/leader/values/stuck_jobs.go).
  *
  * Each job puts SIZE pieces and finishes. Both need a disk that is not full. A drain deletes what is stored.
  * The node with the full disk lists the jobs that hold pieces, and some time later has one taken back.

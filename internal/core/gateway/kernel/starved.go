@@ -14,7 +14,7 @@ const starvedEvery = time.Second
 // starvedBytes roughly bounds the patterns of which they hear in that time.
 const starvedBytes = 256 << 10
 
-// noteVainPoll has the shards end the claims that they spare for silent workers (leader/sparing.go), once a worker's poll has found no job.
+// noteVainPoll has the shards end the claims that they spare for silent workers (leader/leases/sparing.go), once a worker's poll has found no job.
 func (r *Request) noteVainPoll(reply *wire.Reply) {
 	g := r.Gateway
 	if !r.ForJobs || r.Op != wire.OpRdp || reply.Code != "" || reply.Count > 0 {

@@ -9,7 +9,7 @@ import (
 )
 
 // A gateway checks a cap against what the bag's shards hold, and has the catalog record the intent. The leaders do the rest
-// (leader/cap_intents.go, leader/caps.go). It then only waits, since the owner must know when the earlier cap has ended.
+// (leader/caps/cap_intents.go, leader/caps/caps.go). It then only waits, since the owner must know when the earlier cap has ended.
 
 // askSpan sends a command to each shard of the request's bag.
 func (o *catalogCommand) askSpan(c command.Command, hear func(*command.Answer), refused func(*command.Outcome), done func()) {

@@ -14,7 +14,7 @@ import (
 // sends a notice when the command has committed, and the gateway checks the versions of the bags that will be
 // read while the effects are on their way. The answer then usually finds the copies confirmed.
 //
-// A command without such effects has its notice when it is proposed (leader/notices.go), so the check runs
+// A command without such effects has its notice when it is proposed (leader/match/notices.go), so the check runs
 // beside the commit. That notice does not cover the command's own shard, which it has yet to change.
 
 // NoticeLife bounds how much older than its reply a read can be, if the effects are slow to arrive.

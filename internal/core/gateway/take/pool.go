@@ -403,7 +403,7 @@ func (p *reservationPool) withdrawAsks() {
 	}
 }
 
-// tellIfStarved has a shard end the claims that it spares for silent workers (leader/sparing.go), unless
+// tellIfStarved has a shard end the claims that it spares for silent workers (leader/leases/sparing.go), unless
 // another shard may have a job for the pool's takers.
 func (p *reservationPool) tellIfStarved(sparing uint32) {
 	if p.takers.Len() > 0 && p.isDry() {

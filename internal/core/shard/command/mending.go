@@ -2,7 +2,7 @@ package command
 
 import "encoding/binary"
 
-// These compare values with their pieces after a recovery, and need cluster version 5. See leader/mending.go.
+// These compare values with their pieces after a recovery, and need cluster version 5. See leader/values/mending.go.
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 

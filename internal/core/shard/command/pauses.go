@@ -2,7 +2,7 @@ package command
 
 import "github.com/shardline/shardline/internal/protocol/tuple"
 
-// These commands need cluster version 4. See leader/paused_bags.go.
+// These commands need cluster version 4. See leader/match/paused_bags.go.
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 

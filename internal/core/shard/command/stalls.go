@@ -1,6 +1,6 @@
 package command
 
-// These commands need cluster version 3, and are not logged. See leader/stalls.go.
+// These commands need cluster version 3, and are not logged. See leader/outbox/stalls.go.
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 

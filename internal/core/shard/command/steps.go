@@ -1,7 +1,7 @@
 package command
 
 // A move, cancel or requeue goes in steps, each of which runs on many shards at once. These need cluster
-// version 6. See gateway/bulk/steps.go and leader/steps.go.
+// version 6. See gateway/bulk/steps.go and leader/walks/steps.go.
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 

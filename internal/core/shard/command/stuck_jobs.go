@@ -1,6 +1,6 @@
 package command
 
-// These free a disk that is full of unfinished jobs' values, and need cluster version 5. See leader/stuck_jobs.go.
+// These free a disk that is full of unfinished jobs' values, and need cluster version 5. See leader/values/stuck_jobs.go.
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 

@@ -70,7 +70,7 @@ func (l *leader) serveConfirmed(c *call) {
 	case c.Withdrawn:
 		l.run(h.withdrawn, c)
 		c.Answer(command.Outcome{Status: command.Cancelled})
-	case l.machine.Dropped(c.Space) && !h.outlivesSpace:
+	case l.machine.Dropped(c.Space) && !h.traits.Has(kernel.OutlivesSpace):
 		c.Answer(command.SpaceDropped())
 	default:
 		l.run(h.confirmed, c)

@@ -8,8 +8,8 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/leader/match"
 )
 
-// handler is how a leader treats one kind of command. Each function is in the file of its
-// feature, and may be nil.
+// handler is how a leader treats one kind of command. Each function may be nil. The rows below are for
+// the commands that cross several features. The others are in their features' own tables.
 type handler struct {
 	// describe sets what the call looks for, where its Request or Query does not say all.
 	describe action
@@ -21,12 +21,15 @@ type handler struct {
 	retried action
 	// withdrawn precedes the Cancelled that replaces confirmed for a caller that has given up.
 	withdrawn action
-	// outlivesSpace has confirmed run even if the call's space has been dropped.
-	outlivesSpace bool
+	// defers sees a call that is about to be logged, and reports whether it has taken the call over.
+	defers func(*leader, *call) bool
+	// reset clears what was decided for a call that has been applied, since it may be logged again.
+	reset action
 	// diskFull changes a call that is about to be logged while a disk of the shard is full.
 	diskFull action
 	// applied answers a logged call. If it is nil, the caller just gets the outcome.
 	applied func(*leader, *call, result)
+	traits  kernel.Traits
 }
 
 type action = func(*leader, *call)
@@ -43,12 +46,18 @@ func init() {
 	type l = *leader
 	handlers = [command.Kinds]handler{
 		// Writes
-		command.KindOut:     {serve: typed(l.serveOut), diskFull: typed(l.withholdOut), applied: l.outApplied},
-		command.KindUpdate:  {describe: describing((*match.Call).DescribeUpdate), serve: typed(l.serveUpdate), diskFull: typed(l.withholdUpdate)},
-		command.KindInquire: {serve: l.confirm, confirmed: typed(l.answerInquiry), outlivesSpace: true},
+		command.KindOut: {serve: typed(l.serveOut), diskFull: typed(l.withholdOut), applied: l.outApplied, traits: kernel.WritesBags},
+		command.KindUpdate: {
+			describe: describing((*match.Call).DescribeUpdate), serve: typed(l.serveUpdate),
+			diskFull: typed(l.withholdUpdate), defers: l.defersUpdate, reset: l.resetUpdate, traits: kernel.SearchesAgain,
+		},
+		command.KindInquire: {serve: l.confirm, confirmed: typed(l.answerInquiry), traits: kernel.OutlivesSpace},
 
 		// Takes
-		command.KindTake:        {describe: describing((*match.Call).DescribeTake), serve: l.serveTake, diskFull: typed(l.withholdMove), retried: l.answerRetriedTake, applied: l.takeApplied},
+		command.KindTake: {
+			describe: describing((*match.Call).DescribeTake), serve: l.serveTake,
+			diskFull: typed(l.withholdMove), retried: l.answerRetriedTake, applied: l.takeApplied, traits: kernel.SearchesAgain,
+		},
 		command.KindClose:       {serve: l.propose, diskFull: typed(l.withholdClose)},
 		command.KindAcknowledge: {serve: l.serveAcknowledge},
 		command.KindMarkTaken:   {serve: l.propose},
@@ -61,25 +70,25 @@ func init() {
 		command.KindFindStragglers: {serve: typed(l.findStragglers)},
 		command.KindClaimCopy:      {describe: typed(l.describeCopy), serve: typed(l.serveClaimCopy)},
 
-		// Open takes
 		command.KindAdvance: {serve: l.propose, diskFull: typed(l.withholdAdvance)},
 
 		command.KindCheckRoom: {serve: l.confirm, confirmed: l.checkRoom},
 		command.KindFindNotes: {serve: l.confirm, confirmed: l.findNotes},
 		command.KindRedirect:  {serve: l.propose, diskFull: l.withholdRedirect},
 
-		// Reads and probes
 		command.KindBagVersions: {serve: l.confirm, confirmed: typed(l.answerVersions)},
 
-		// Reads of many tuples
 		command.KindCheckLeader: {serve: l.confirm, confirmed: func(_ *leader, c *call) { c.Answer(command.Outcome{Status: command.Done}) }},
 
 		// Finishes and their outboxes
-		command.KindSettle:  {describe: describing((*match.Call).DescribeSettle), serve: typed(l.serveSettle), diskFull: typed(l.withholdEffects), applied: l.settleApplied},
+		command.KindSettle: {
+			describe: describing((*match.Call).DescribeSettle), serve: typed(l.serveSettle),
+			diskFull: typed(l.withholdEffects), applied: l.settleApplied, traits: kernel.AwaitsReceipts,
+		},
 		command.KindDeliver: {serve: l.serveDeliver, applied: l.deliverApplied},
 		command.KindStandby: {serve: typed(l.serveStandby)},
 
-		// Priorities, delays and moves
+		// Moves
 		command.KindStep:     {serve: typed(l.serveStep)},
 		command.KindScout:    {serve: l.confirm, confirmed: typed(l.scout)},
 		command.KindTurn:     {serve: l.grantTurn},
@@ -90,7 +99,6 @@ func init() {
 		// Updates of wide bags
 		command.KindTry: {serve: l.serveTry, diskFull: l.noteDiskFull, applied: l.tryApplied},
 
-		// Running messages
 		command.KindAwaitRuns: {serve: l.confirm, confirmed: l.serveAwaitRuns},
 
 		// Quotas
@@ -142,6 +150,7 @@ func installRows[F, C any](rows map[command.Kind]kernel.Handler[F, C], parts fun
 			panic(fmt.Sprintf("command %d has two handlers", kind))
 		}
 		h.serve, h.confirmed, h.withdrawn, h.diskFull = adapt(row.Serve), adapt(row.Confirmed), adapt(row.Withdrawn), adapt(row.DiskFull)
+		h.traits = row.Traits
 		if row.Applied != nil {
 			h.applied = func(l *leader, c *call, r result) {
 				feature, call := parts(l, c)

@@ -76,7 +76,7 @@ func (g *log) endEntry() {
 
 // propose puts c in the next entry.
 func (l *leader) propose(c *call) {
-	if c.Kind == command.KindUpdate && l.defersUpdate(c) {
+	if defers := handlers[c.Kind].defers; defers != nil && defers(l, c) {
 		return
 	}
 	if l.host.memory.claimsFull {
@@ -127,14 +127,16 @@ func (l *leader) refuseOversize(c *call, size int) {
 
 // mayNeedDisk guesses whether applying c reads what is not in the replicas' memory.
 func (l *leader) mayNeedDisk(c *call) bool {
+	traits := handlers[c.Kind].traits
 	switch p := c.Pick; {
-	case c.Kind == command.KindPutPiece || c.Kind == command.KindDropPieces || c.Kind == command.KindDeleteValue:
+	case traits.Has(kernel.ReadsDisk):
+
 		return true
 	case p == nil || len(p.Spans) == 0:
 	case len(p.More) > 0 || c.step.walks() || l.match.IsColdPick(&c.matching):
 		return true
 	}
-	return c.IsNamed() || len(c.SearchHints) > 0 || c.Kind == command.KindTrim || c.Kind == command.KindOut && l.store.HasColdBags(c.Space)
+	return c.IsNamed() || len(c.SearchHints) > 0 || traits.Has(kernel.WritesBags) && l.store.HasColdBags(c.Space)
 }
 
 // proposeOwn logs a command that no caller waits for.

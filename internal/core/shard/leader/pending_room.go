@@ -10,7 +10,7 @@ import (
 )
 
 // Every replica keeps its pending updates in memory, and saves them in each checkpoint. So past a bound, an update that
-// would join a queue is not logged. A client's waits here, and a finish's stands by at its own shard (stalls.go).
+// would join a queue is not logged. A client's waits here, and a finish's stands by at its own shard (outbox/stalls.go).
 // The gateways are told of calls that wait long, and so can bound what they keep.
 
 // pendingBytes bounds a home's pending updates, and runningBytes the running messages of one sender and space.

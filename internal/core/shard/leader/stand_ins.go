@@ -12,7 +12,7 @@ import (
 )
 
 // A home has one Try under way to each part, so finishes would wait behind a Try that waits for room. After a moment it is
-// therefore logged without room, and its home sends the growing updates again later (put_off.go). Each of those leaves a
+// therefore logged without room, and its home sends the growing updates again later (rounds/put_off.go). Each of those leaves a
 // stand-in among the waiting writes, so that it finds its room or its refusal when it is back.
 
 // standIn lasts for standInLife after its update was last seen. A refused one holds no room, and lasts for refusalLife.

@@ -56,3 +56,6 @@ func (l *leader) dropApplied(c *call, r result) {
 }
 
 func (l *leader) serveUpdate(c *call, asked *command.Update) { l.match.ServeUpdate(&c.matching, asked) }
+
+// resetUpdate drops an update's limit of growth, since its quota may end before it is logged again.
+func (l *leader) resetUpdate(c *call) { c.Deferred = 0 }

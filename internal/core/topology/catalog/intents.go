@@ -6,7 +6,7 @@ import (
 )
 
 // A bag of jobs must never get a cap. So the catalog first records only the intent. The leader of the bag's home then has every
-// shard bar its claims, and reports whether all could (leader/cap_intents.go). Either way the bag's cap gets the intent's serial,
+// shard bar its claims, and reports whether all could (leader/caps/cap_intents.go). Either way the bag's cap gets the intent's serial,
 // and a shard ends its bar when it hears of that. models/cap_intent.pml checks this.
 
 // Intent is admin.Intent as it is stored.

@@ -27,14 +27,16 @@ var leaderBugs = []Bug{
 		// The claim stands when the finish is proposed, but a release may be ahead of it in the log.
 		Name: "results-sent-before-the-finish-commits",
 		edits: []edit{{"internal/core/shard/leader/match/next_jobs.go", "func (l *Leader) proposeSettle(c *Call) {", `func (l *Leader) proposeSettle(c *Call) {
-			if s := c.settle(); len(s.Messages) > 0 && l.Machine.Claim(s.claims[0]) != nil && !l.leases.IsExpiring(s.claims[0]) {
+			if s := c.settle(); len(s.Messages) > 0 && l.Machine.Claim(s.Claims[0]) != nil && !l.needs.IsExpiring(s.Claims[0]) {
 				opened, _ := new(command.Opener).Open(&s.Messages[0])
 				request := command.Request{Space: c.Space, Client: l.Env.Random() | 1, Seq: 1, Stamp: s.Requests[0].Stamp}
 				l.Links.Call(s.Messages[0].Shard, &command.Out{Request: request, Parcel: *opened}, func(*command.Answer) { l.proposeSettle(c) })
 				c.Encoded, s.Shares, s.Messages = nil, nil, s.Messages[1:]
 				return
 			}`},
-			{leaderDir + "leases/leases.go", "func anyBag(", "func (l *Leader) IsExpiring(secret uint64) bool { return l.timerOf(secret).expiring }\nfunc anyBag("}},
+			{leaderDir + "leases/leases.go", "func anyBag(", "func (l *Leader) IsExpiring(secret uint64) bool { return l.timerOf(secret).expiring }\nfunc anyBag("},
+			{leaderDir + "match/leader.go", "type Needs struct {", "type Needs struct {\nIsExpiring func(uint64) bool"},
+			{leaderDir + "features.go", "match.Needs{", "match.Needs{\nIsExpiring: l.leases.IsExpiring,"}},
 		faults: "", flags: []string{"--workloads=campaign,contests"}, breaks: []verdict.Promise{verdict.OneResult},
 	},
 	{

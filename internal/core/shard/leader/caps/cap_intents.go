@@ -74,6 +74,7 @@ func (l *Leader) endVote(v *capVote) {
 	}
 }
 
+// Stop withdraws the calls of all votes.
 func (l *Leader) Stop() {
 	for _, v := range l.votes {
 		l.endVote(v)

@@ -9,8 +9,8 @@ import (
 	"github.com/shardline/shardline/internal/core/topology"
 )
 
-// A bag's cap goes from the catalog to its home, and from there to its parts with their orders. So no part opens
-// under an older cap than the home had when it gave the order. The replicas do the dropping (machine/caps.go).
+// A bag's cap goes from the catalog to its home, and from there to its parts with their orders. So a part that
+// opens has the cap that its home had when it gave that order, or a later one. The replicas do the dropping (machine/caps.go).
 
 // Leader is a term's work on caps.
 type Leader struct {
@@ -28,6 +28,7 @@ type Leader struct {
 // trimmedAtOnce is how many tuples one Trim ranks, which takes about a millisecond.
 var trimmedAtOnce = threshold.Of[uint32](4096, 3)
 
+// FollowCaps takes new caps and intents from the catalog.
 func (l *Leader) FollowCaps(view *topology.View) {
 	l.followIntents(view)
 	for _, record := range view.Bags() {
@@ -58,6 +59,7 @@ func (l *Leader) trimApplied(*kernel.Call, command.Outcome) {
 	l.TrimNext()
 }
 
+// Tick repeats the verdicts that have not reached the catalog, and goes on trimming.
 func (l *Leader) Tick() {
 	for _, v := range l.votes {
 		l.reportVote(v)

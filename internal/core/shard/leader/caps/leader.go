@@ -31,5 +31,5 @@ var Handlers = kernel.Handlers[*Leader]{
 	command.KindDescribe:  {Serve: (*Leader).Confirm, Confirmed: kernel.Typed((*Leader).describeBag)},
 	command.KindSetCap:    {Serve: kernel.Typed((*Leader).serveSetCap), Applied: (*Leader).capSet},
 	command.KindBarClaims: {Serve: (*Leader).Propose},
-	command.KindTrim:      {Applied: (*Leader).trimApplied},
+	command.KindTrim:      {Applied: (*Leader).trimApplied, Traits: kernel.ReadsDisk},
 }

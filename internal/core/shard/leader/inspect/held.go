@@ -175,6 +175,7 @@ func (l *Leader) describeClaim(claim *machine.Claim) command.HeldJob {
 	return job
 }
 
+// DropIdleListings frees the lists that nobody reads any more.
 func (l *Leader) DropIdleListings() {
 	l.listings.kept = slices.DeleteFunc(l.listings.kept, func(list *listing) bool { return l.Now()-list.readAt > listingIdle })
 }

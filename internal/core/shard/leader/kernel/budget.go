@@ -115,11 +115,12 @@ func (t *Term) SpendOnCopy(count, bytes int) {
 	}
 }
 
-// QueueSearch runs a step after those that wait, and QueueCopy does so for one that may copy many tuples.
+// QueueSearch runs a step after those that wait.
 func (t *Term) QueueSearch(run func()) {
 	t.Budget.searches = append(t.Budget.searches, step{t, run})
 }
 
+// QueueCopy is QueueSearch for a step that may copy many tuples.
 func (t *Term) QueueCopy(run func()) {
 	t.Budget.copies = append(t.Budget.copies, step{t, run})
 }

@@ -14,7 +14,31 @@ type Handler[F, C any] struct {
 	DiskFull func(F, C)
 	// Applied answers a logged call. If it is nil, the caller just gets the outcome.
 	Applied func(F, C, command.Outcome)
+	Traits  Traits
 }
+
+// Traits tell the paths that all calls share how to treat a kind of command.
+type Traits uint8
+
+const (
+	// IsPoll keeps a call out of the shard's load, since clients that only wait are no reason to move a leader.
+	IsPoll Traits = 1 << iota
+	// IsUrgent has gateways slow their bulk loads while the node gets small calls of this kind.
+	IsUrgent
+	// OutlivesSpace has Confirmed run even if the call's space has been dropped.
+	OutlivesSpace
+	// ReadsDisk has the replicas fetch what the command needs before they apply it.
+	ReadsDisk
+	// WritesBags does the same, but only if the space has bags that are not in memory.
+	WritesBags
+	// SearchesAgain sends a call back to the waiters if it was applied without an outcome.
+	SearchesAgain
+	// AwaitsReceipts says that Applied itself waits for the messages that the command has posted.
+	AwaitsReceipts
+)
+
+// Has reports whether a trait is set.
+func (t Traits) Has(trait Traits) bool { return t&trait != 0 }
 
 // Handlers has a row for each command that a feature serves.
 type Handlers[F any] map[command.Kind]Handler[F, *Call]

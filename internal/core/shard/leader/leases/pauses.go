@@ -9,6 +9,8 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 )
 
+// A worker is not charged for the time that its finish waits at the leader, so its leases pause meanwhile.
+
 // pauseRound goes through the claims of the finishes that waited at one check. While a shard is
 // down those may be a million, so a round goes on in steps, and the next begins only after it.
 type pauseRound struct {

@@ -13,6 +13,7 @@ import (
 // parkedBytes is about the size of a call, apart from its command, and of its place in the link.
 const parkedBytes, smallCallBytes = 512, 1024
 
+// CountWaiters adds to the memory of the calls that wait, or subtracts from it.
 func (l *Leader) CountWaiters(bytes int) {
 	l.waiters.bytes += bytes
 	l.host.waiterBytes += bytes

@@ -10,8 +10,8 @@ import (
 	"github.com/shardline/shardline/internal/core/threshold"
 )
 
-// Some calls take the home for the whole bag: a take's attempt 0, a Queue, and a Read that has no match. The home of a
-// wide bag answers those with Wide. That is final, since the bag stays wide, and so it needs no entry and no barrier.
+// Some calls assume that the whole bag is on its home shard: a take's attempt 0, a Queue, and a Read that has no match.
+// The home of a wide bag answers those with Wide. That is final, since the bag stays wide, and so it needs no entry and no barrier.
 
 // turnedAwayInStep is how many parked calls are told in one step.
 var turnedAwayInStep = threshold.Of(2048, 2)

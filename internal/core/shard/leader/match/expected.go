@@ -12,7 +12,8 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// This is a target's part in a shipment (machine/shipments.go). A probe that has no match waits for the shipments
+// A move between spaces announces each batch, its shipment, to the shards that will get it. This is their part
+// (machine/shipments.go). A probe that has no match waits for the shipments
 // that may bring one. It waits only for those that were announced when it first found none, or a long move would starve it.
 // The tuples of later ones had not left their space when the probe began.
 

@@ -9,8 +9,9 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// After a wait, its client looks for parked jobs, and for jobs with the other kind of number. That is up to a dozen counts
-// of all the wait's shards. Mostly a shard has no bag that could hold either, and says so as it confirms the wait's watch.
+// After a wait has ended, its client looks for parked jobs, and for jobs that have a float where the pattern has an int
+// or the reverse. That costs up to a dozen counts on every shard. Most shards have no bag that could hold such a job,
+// so they say that in their last answer to the wait, and are not asked.
 
 // glancedBags bounds the bags of an area that a shard looks at for that.
 const glancedBags = 8

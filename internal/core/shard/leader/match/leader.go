@@ -122,7 +122,7 @@ func (l *Leader) TickShipments() {
 func (l *Leader) Stop() {
 	l.withdrawReminders()
 	l.countPicked(-l.pickedBytes)
-	l.tellDryToTheEnd()
+	l.refreshWatchesOnStepDown()
 }
 
 // typed is kernel.Typed for this package's calls.
@@ -139,10 +139,10 @@ var Handlers = map[command.Kind]kernel.Handler[*Leader, *Call]{
 	command.KindQueue:      {Serve: (*Leader).serveQueue},
 	command.KindDecline:    {Serve: typed((*Leader).serveDecline)},
 	command.KindHome:       {Serve: (*Leader).confirm, Confirmed: typed((*Leader).answerHome)},
-	command.KindRead:       {Serve: typed((*Leader).acceptRead), Confirmed: (*Leader).serveRead},
-	command.KindWatch:      {Serve: typed((*Leader).acceptWatch), Confirmed: (*Leader).serveRead},
+	command.KindRead:       {Serve: typed((*Leader).acceptRead), Confirmed: (*Leader).serveRead, Traits: kernel.IsUrgent},
+	command.KindWatch:      {Serve: typed((*Leader).acceptWatch), Confirmed: (*Leader).serveRead, Traits: kernel.IsPoll},
 	command.KindMark:       {Applied: (*Leader).markApplied},
-	command.KindRecheck:    {Serve: (*Leader).confirm, Confirmed: typed((*Leader).recheck)},
+	command.KindRecheck:    {Serve: (*Leader).confirm, Confirmed: typed((*Leader).recheck), Traits: kernel.IsPoll},
 	command.KindHurry:      {Serve: (*Leader).serveHurry},
 	command.KindStarved:    {Serve: (*Leader).serveStarved},
 	command.KindSupply:     {Serve: (*Leader).serveUrgency},

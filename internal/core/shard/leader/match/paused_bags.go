@@ -38,6 +38,7 @@ func (p *pausedBags) adopt(pause command.Pause) {
 	}
 }
 
+// InheritPauses begins with the pauses that the shard has logged.
 func (l *Leader) InheritPauses() {
 	l.paused = pausedBags{copies: map[uint64]command.Pause{}, patterns: map[uint64][]*tuple.Pattern{}}
 	for _, pause := range l.Machine.Pauses() {

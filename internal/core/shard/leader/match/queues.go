@@ -62,6 +62,7 @@ func (c *Call) Withdraw() {
 	}
 }
 
+// RefuseWaiters ends the calls that wait in a space which has been dropped.
 func (l *Leader) RefuseWaiters(space uint64) {
 	for place := l.waiters.all.Front(); place != nil; place = place.Next() {
 		g := place.Value.(*group)

@@ -189,9 +189,9 @@ func (l *Leader) tellDry(c *Call) {
 	c.Reply(&answer)
 }
 
-// tellDryToTheEnd has the watches that stand at the end of a term say Dry once more. The next leader, whose
-// replica may be new, then has to answer only for the entries after that.
-func (l *Leader) tellDryToTheEnd() {
+// refreshWatchesOnStepDown tells each open watch once more that it has had no match. The next leader, whose
+// replica may be new, then has to check only the later entries for one.
+func (l *Leader) refreshWatchesOnStepDown() {
 	for place := l.waiters.all.Front(); place != nil && len(l.waiters.watches) > 0; place = place.Next() {
 		g := place.Value.(*group)
 		for reader := g.readers.Front(); reader != nil && len(g.undecided) == 0; reader = reader.Next() { // A search may yet answer them.
@@ -220,6 +220,7 @@ func (l *Leader) recheck(c *Call, asked *command.Recheck) {
 	}
 }
 
+// AnswerRecheck tells a probe whether its watch still stands.
 func (l *Leader) AnswerRecheck(c *Call) {
 	token, answer := c.Command.(*command.Recheck).Token, command.Answer{Outcome: command.Outcome{Status: command.Missed}}
 	if l.StandingWatch(token) != nil {

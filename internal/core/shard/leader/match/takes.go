@@ -49,6 +49,7 @@ func (l *Leader) FindMatches(c *Call) {
 	l.grant(c, held)
 }
 
+// ServeUpdate logs an update, after a search for its match if the replicas need one.
 func (l *Leader) ServeUpdate(c *Call, asked *command.Update) {
 	update := &asked.Update
 	if len(update.Initial) == 0 && !l.Machine.IsWide(c.Space, c.Area, c.Pattern) {
@@ -245,6 +246,7 @@ func (l *Leader) pick(c *Call, held *Reservation) {
 	}
 }
 
+// SecretFor returns a new secret for a claim, a move's shipment, or else 0.
 func (l *Leader) SecretFor(c *Call) uint64 {
 	if c.shipping != nil {
 		return c.shipping.shipment
@@ -286,6 +288,7 @@ func (l *Leader) closeWith(c *Call, ending command.Status) {
 	l.ProposeEnding(c, ending)
 }
 
+// ProposeEnding logs that a call's request ends without a tuple.
 func (l *Leader) ProposeEnding(c *Call, ending command.Status) {
 	c.Become(&command.Close{Request: *c.Request(), Ending: ending})
 	l.Propose(&c.Call)
@@ -300,6 +303,7 @@ func (c *Call) DescribeTake(asked *command.Take) {
 // DescribeUpdate sets what the call looks for.
 func (c *Call) DescribeUpdate(asked *command.Update) { c.Pattern = asked.Update.Pattern }
 
+// PickedCount is how many tuples the call has picked, or at most will.
 func (c *Call) PickedCount() int {
 	if c.held == nil {
 		return c.want
@@ -307,6 +311,7 @@ func (c *Call) PickedCount() int {
 	return c.held.count
 }
 
+// DropPick frees the tuples of a call that is to be logged without them.
 func (l *Leader) DropPick(c *Call) {
 	l.release(c.held)
 	c.held, c.Pick, c.Deferred = nil, nil, 0

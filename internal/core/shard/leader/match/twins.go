@@ -18,6 +18,7 @@ type RequestID struct {
 	Name          string
 }
 
+// RequestID is the same for all copies of the call's request.
 func (c *Call) RequestID() RequestID {
 	r := c.Request()
 	if r.Name != "" {

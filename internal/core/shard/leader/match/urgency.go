@@ -28,6 +28,7 @@ func (l *Leader) serveUrgency(c *Call) {
 	l.urgencies.calls = append(l.urgencies.calls, c)
 }
 
+// CheckUrgencies answers the Supply calls that have news.
 func (l *Leader) CheckUrgencies() {
 	u := &l.urgencies
 	if l.Now() < u.checkAt {

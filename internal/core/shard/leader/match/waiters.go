@@ -54,7 +54,7 @@ type group struct {
 	needProgress        []*Call
 	isQueuedForProgress bool
 
-	// wantedUntil is how long it brings spared jobs back, and sweep is the last that has looked at its takers; see sparing.go.
+	// wantedUntil is how long it brings spared jobs back, and sweep is the last that has looked at its takers; see leases/sparing.go.
 	wantedUntil time.Duration
 	sweep       uint64
 

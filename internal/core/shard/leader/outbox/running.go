@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/machine"
 )
 
+// A message is running while it has been stored, but one of its updates has yet to find its match in a wide bag.
 // A sender hears which messages are running (machine/running.go) together with their arrival. One that has stopped
 // running never starts again, so answers may come in any order, and from any leader or carrier.
 

@@ -46,6 +46,7 @@ type Leader struct {
 	due, active []*sender
 }
 
+// Start sends what earlier leaders have left in the outbox.
 func (l *Leader) Start() {
 
 	for _, shard := range l.Machine.Destinations() {
@@ -53,6 +54,7 @@ func (l *Leader) Start() {
 	}
 }
 
+// Stop withdraws the deliveries that are under way.
 func (l *Leader) Stop() {
 	for _, c := range l.active {
 		for _, delivery := range c.inFlight {
@@ -240,6 +242,7 @@ func (l *Leader) logArrivals(c *sender) {
 	c.logged, c.running.isUnlogged = c.arrived, false
 }
 
+// Tick logs arrivals, notices stalls, and lets the senders that were turned away try again.
 func (l *Leader) Tick() {
 	l.active = slices.DeleteFunc(l.active, func(c *sender) bool {
 		l.logArrivals(c)

@@ -76,6 +76,7 @@ func (l *Leader) tickConversions() {
 	}
 }
 
+// StopConversions withdraws their calls.
 func (l *Leader) StopConversions() {
 	for _, w := range l.conversions.walks {
 		l.Links.Withdraw(w.call, nil)

@@ -8,8 +8,8 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/machine"
 )
 
-// A pending update that lacks room under a quota goes to the end of its queue. All such updates then rest for a while,
-// in which they have no rounds, and the others pass them. So a finish waits for at most one batch of them.
+// A pending update that a quota has no room for goes to the end of its queue. Such updates are then left alone for a
+// while, and later ones pass them. So they delay a finish by at most one batch.
 
 const restWithoutRoom = 100 * time.Millisecond
 

@@ -84,10 +84,13 @@ type Lead struct {
 	ReturnedFrom uint64
 }
 
+// Restart has the search go through all of its bags again.
 func (s *Places) Restart() { s.Leads, s.walking, s.walked = s.Leads[:0], true, "" }
 
+// Exhausted reports whether no place is left, so that there is no match.
 func (s *Places) Exhausted() bool { return len(s.Leads) == 0 && !s.walking }
 
+// Add notes that a bag may have a match from this number on.
 func (s *Places) Add(bag store.BagKey, from uint64) {
 	for i := range s.Leads {
 		if known := &s.Leads[i]; known.Bag == bag {

@@ -36,10 +36,10 @@ func (l *Leader) Stop() {
 // Handlers serve the commands of this feature.
 var Handlers = kernel.Handlers[*Leader]{
 	command.KindBeginPut:    {Serve: (*Leader).Propose, DiskFull: kernel.Typed((*Leader).withholdPut)},
-	command.KindPutPiece:    {Serve: (*Leader).Propose, DiskFull: (*Leader).withholdPiece},
+	command.KindPutPiece:    {Serve: (*Leader).Propose, DiskFull: (*Leader).withholdPiece, Traits: kernel.ReadsDisk},
 	command.KindSealPut:     {Serve: (*Leader).serveSealPut},
-	command.KindDeleteValue: {Serve: (*Leader).Propose},
-	command.KindDropPieces:  {Serve: (*Leader).Propose},
+	command.KindDeleteValue: {Serve: (*Leader).Propose, Traits: kernel.ReadsDisk},
+	command.KindDropPieces:  {Serve: (*Leader).Propose, Traits: kernel.ReadsDisk},
 	command.KindEndPuts:     {Applied: (*Leader).putsEnded},
 	command.KindTouchPut:    {Serve: kernel.Typed((*Leader).serveTouchPut)},
 	command.KindPutWaits:    {Serve: kernel.Typed((*Leader).servePutWaits)},

@@ -66,10 +66,12 @@ func (s *observers) each(bag store.BagKey, visit func(observer)) {
 	}
 }
 
+// TellInserted tells the walks that are under way of new tuples.
 func (l *Leader) TellInserted(bag store.BagKey, first uint64, count int) {
 	l.observers.each(bag, func(o observer) { o.inserted(bag, first, count) })
 }
 
+// TellRemoving tells them of tuples that are about to leave.
 func (l *Leader) TellRemoving(bag store.BagKey, span command.Span, areReplaced bool) {
 	l.observers.each(bag, func(o observer) { o.removing(bag, span, areReplaced) })
 	l.limitViews()

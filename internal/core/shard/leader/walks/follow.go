@@ -63,6 +63,7 @@ type following struct {
 	isAsleep, isBehind, isOverdue bool
 }
 
+// BeginTenure logs a random ID for this term. Watches' cursors name it, so that another history cannot pass for this one.
 func (l *Leader) BeginTenure() {
 	l.followings.tenure = l.Env.Random() | 1
 	l.ProposeOwn(&command.BeginTenure{ID: l.followings.tenure})

@@ -9,7 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/core/threshold"
 )
 
-// This is a part's share in changing a span (machine/parts.go).
+// A shard with a part of a wide bag opens, drains and closes it on its home's orders (machine/parts.go).
 
 type parts struct {
 	// draining are the orders that are answered once their part has closed.

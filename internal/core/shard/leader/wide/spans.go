@@ -13,7 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/errcode"
 )
 
-// This is a home's share in changing a span (machine/spans.go). Each step waits until the one before is applied:
+// A wide bag's home adds and removes parts in steps (machine/spans.go). Each step waits until the one before is applied:
 // Widen, the catalog's listing, Enlist, and the order to the part. Every leader repeats the listing and the orders, so
 // nothing depends on its memory.
 
@@ -39,12 +39,14 @@ type sentOrder struct {
 // listAgain is how soon the catalog is asked again for a listing that has not appeared.
 const listAgain = time.Second
 
+// Start repeats the orders to all parts, since an earlier leader's may not have arrived.
 func (l *Leader) Start() {
 	for _, space := range l.Machine.WideSpaces() {
 		l.SendOrders(space)
 	}
 }
 
+// Stop withdraws the calls to parts and homes.
 func (l *Leader) Stop() {
 	for _, space := range l.Machine.WideSpaces() {
 		l.eachListed(space, func(id partID, _ command.Listed) { l.withdrawOrder(id) })
@@ -100,6 +102,7 @@ func (l *Leader) spansChanged(c *kernel.Call, outcome command.Outcome) {
 	c.Answer(outcome)
 }
 
+// Widened follows an entry that may have made a bag wide, and answers its call.
 func (l *Leader) Widened(c *kernel.Call, outcome command.Outcome) {
 	l.needs.TurnAwayDirected(c.Space)
 	l.askForListings()

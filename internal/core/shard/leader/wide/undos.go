@@ -9,8 +9,8 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 )
 
-// An undo cannot store its tuples in a part that has closed, since the span may not list this shard. It stays undecided
-// while the leader asks the bag's home for a part that drains.
+// An undo cannot store its tuples in a part that has closed, since readers may no longer look on this shard. So it stays
+// undecided until the bag's home has opened the part again, for draining only.
 
 // waitingUndo is such an undo. asking is its last call to a home, or nil.
 type waitingUndo struct {

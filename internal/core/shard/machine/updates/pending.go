@@ -14,7 +14,7 @@ import (
 )
 
 // Every update goes to its bag's home. If the bag is wide and the home has no match, the update becomes pending there, and the
-// home's leader finds out where it belongs (leader/rounds.go). It is then run at the home or sent to a part (resolve.go).
+// home's leader finds out where it belongs (leader/rounds/rounds.go). It is then run at the home or sent to a part (resolve.go).
 // Bags that differ only by int against float share a queue, since an update with Numbers may have its match in any of them.
 //
 // A request that is pending has no outcome yet. A finish's update has come in a message, which is running (running.go) while it
