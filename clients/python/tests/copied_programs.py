@@ -986,6 +986,26 @@ PROGRAMS = {
         textwrap.fill = fill
         def compute(n): return textwrap.fill("a b c d", n)
     """,
+    "a search for rules, one of which has a connection": """
+        # LAB
+        import sqlite3
+        DB = sqlite3.connect(":memory:")
+        def rule_a(n): return n
+        def rule_b(n): return DB.execute("select 1").fetchall()
+        # SCRIPT
+        import inspect, lab
+        def compute(n): return [rule(n) for _, rule in inspect.getmembers(lab, inspect.isfunction)]
+    """,
+    "a search for classes, one of which has a connection": """
+        # LAB
+        import sqlite3
+        DB = sqlite3.connect(":memory:")
+        class Stored:
+            def look(self): return DB
+        # SCRIPT
+        import inspect, lab
+        def compute(n): return [name for name, _ in inspect.getmembers(lab, inspect.isclass)]
+    """,
     "main fits a model": """
         from sklearn.linear_model import Ridge
         model = Ridge()

@@ -83,6 +83,8 @@ REFUSALS = {
     "main adds a handler that the job reads": "'log'",
     "main advances an iterator": "'numbers'",
     "a module's connection whose error is caught": "'helper.UNUSED'",
+    "a search for rules, one of which has a connection": "'lab.DB'",
+    "a search for classes, one of which has a connection": "'lab.DB'",
 }
 # Where the program has all that it does not do under its guard.
 PLACES = "script", "module"

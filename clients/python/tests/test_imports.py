@@ -103,6 +103,34 @@ def test_a_call_does_not_see_what_the_program_has_deleted_or_restored(run):
     """)
 
 
+def test_each_call_sees_the_changes_to_a_module_s_class_and_variables(run, tmp_path):
+    (tmp_path / "lab.py").write_text(
+        "import dataclasses\nDB = None\n"
+        "@dataclasses.dataclass\nclass Box:\n    size: int = 1\n    def get(self): return 1"
+    )
+    run("""
+        import lab, pytest, sqlite3
+        look = lambda: (lab.Box().get(), repr(getattr(lab.Box, "extra", None)), repr(lab.Box()))
+        with space.executor(processes=1) as executor:
+            for change in (
+                "pass",
+                "lab.Box.get = lambda self, n=2: n",
+                "lab.Box.get.__defaults__ = 3,",
+                "lab.Box.__init__.__defaults__ = 4,",
+                "lab.Box.extra = []",
+                "lab.Box.extra.append(1)",
+                "del lab.Box.extra",
+            ):
+                exec(change)
+                assert executor.submit(look).result() == look(), change
+            has_database = lambda: lab.DB is not None
+            assert not executor.submit(has_database).result()
+            lab.DB = sqlite3.connect(":memory:")
+            with pytest.raises(shardline.Invalid, match="lab.DB"):
+                executor.submit(has_database).result()
+    """)
+
+
 def test_a_worker_elsewhere_needs_none_of_the_program_s_files(run, tmp_path, worker):
     (tmp_path / "lab").mkdir()
     (tmp_path / "lab/__init__.py").write_text("from .scoring import score")

@@ -113,7 +113,7 @@ class Parcel:
             {name: _compressed(source, token) for name, source in sources.items()},
             list(reach.imports),
             reach.program.plugins if self.options.uses_libraries else [],
-            reach.left_out,
+            {place: (text, callable(value_at(place))) for place, text in reach.left_out.items()},
             sorted(deleted),
             reach.constants,
             {place: tuple(each) for place, each in reach.expected.items()},
@@ -433,7 +433,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _class(self, kind: Any, reduced: Reduced) -> Reduced:
         make, arguments, (attributes, slots), _, _, fill = reduced
-        self.reach.facts = None
+        self.reach.depend_on_class(kind)
         self.reach.note_sets(kind)
         hooks = [(base, "__init_subclass__") for base in kind.__mro__[1:]]
         hooks += [(meta, name) for meta in type(kind).__mro__ for name in _CREATION_HOOKS]
@@ -455,6 +455,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             steps.append(_call(receiver.fill_members, kind, added))
         else:
             attributes = _in_order(kind, attributes)
+            steps.append(_call(receiver.keep_only, kind, list(vars(kind))))
             steps += (_call(setattr, kind, *each) for each in _generated(kind).items())
         if sys.version_info >= (3, 14) and (annotations := _annotations(kind)):
             attributes["__annotations__"] = annotations

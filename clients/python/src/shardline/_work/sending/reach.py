@@ -39,9 +39,12 @@ _READS_GLOBALS = {"eval", "exec", "globals"}
 # With one of these libraries, code with one of these names may load a pickle, which names classes.
 _UNPICKLERS = {"cloudpickle", "dill", "joblib", "pandas", "pickle", "torch"}
 _UNPICKLES = {"load", "loads", "read_pickle"}
+_LISTS_MODULES = {"__dict__", "dir", "getmembers", "globals", "vars"}
 _FINDS_MODULES = {"__import__", "import_module"}
 # A child's modules have their own.
 _OF_IMPORT = {"__builtins__", "__cached__", "__loader__", "__name__", "__path__", "__spec__"}
+# Nothing changes these once their class has been created.
+_OF_CLASS = {"__annotations__", "__dataclass_params__", "__dict__", "__slotnames__", "__weakref__"}
 _WRAPPERS = {staticmethod: "__func__", classmethod: "__func__", MethodType: "__func__"}
 _WRAPPERS |= {partial: "func", property: "fget"}
 
@@ -221,7 +224,26 @@ class Reach(Digester):
         elif kind not in (tuple, list, dict, set):
             self._kinds.check_memory(value)
 
+    def depend_on_class(self, kind: type) -> None:
+        attributes = vars(kind)
+        self.depend_on(partial(_has_size, attributes, len(attributes)))
+        for name in "__bases__", "__name__", "__qualname__":
+            self.depend_on(partial(getattr, kind, name))
+        for name in attributes:
+            value = self.depend_on(partial(attributes.get, name))
+            if name == "__dataclass_fields__":
+                is_fixed = not any(each.metadata for each in value.values())
+            elif type(value) in _WRAPPERS:
+                is_fixed = type(value) in (staticmethod, classmethod, property)
+                is_fixed &= type(getattr(value, _WRAPPERS[type(value)])) is FunctionType
+            else:
+                is_fixed = name in _OF_CLASS or cannot_change(value)
+            if not is_fixed:
+                self.facts = None
+
     def depend_on_function(self, function: Any) -> None:
+        if function.__globals__.get("__name__") in ("dataclasses", "reprlib"):
+            return  # This wrapper of `__repr__` has only a set of the calls that are running.
         for name in "__code__", "__defaults__", "__kwdefaults__", "__name__", "__doc__":
             self.depend_on(partial(getattr, function, name))
         cells = [self.depend_on(partial(contents, each)) for each in function.__closure__ or ()]
@@ -401,6 +423,9 @@ class Reach(Digester):
                 f"the set {name!r} has another order in each process, in setup= too; use "
                 f"sorted({name}), or keep it as a list"
             )
+        for place, refusal in self.left_out.items() if self.names & _LISTS_MODULES else ():
+            if isinstance(value_at(place), type):  # A search for subclasses would pass over it.
+                raise Invalid(refusal)
         if "__subclasses__" in self.names:
             raise Invalid(
                 "__subclasses__() would miss the classes that a child has not made, in setup= too; "
@@ -446,7 +471,7 @@ class Reach(Digester):
         return name not in self.names_of_setup and (uses != {"connect"} or "default" in self._words)
 
 
-def _has_size(namespace: Namespace, size: int) -> bool:
+def _has_size(namespace: Mapping[str, Any], size: int) -> bool:
     return len(namespace) == size
 
 

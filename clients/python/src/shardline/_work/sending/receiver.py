@@ -35,6 +35,8 @@ _DRAWN = (
 _constants: dict[Place, object] = {}
 # The digests of the variables that have been found equal to the program's.
 _equal: dict[Place, bytes] = {}
+# The ID of the value that a parcel has last given each variable.
+_assigned: dict[Place, int] = {}
 _left_out: dict[Place, str] = {}
 # Random generators by their IDs, each with its first state and the name of what holds it.
 watched: dict[int, tuple[object, object, str]] = {}
@@ -46,8 +48,8 @@ class Manifest(NamedTuple):
     imports: list[str]
     plugins: list[str]
     """A worker may lack these."""
-    left_out: dict[Place, str]
-    """The refusal of each variable that may be used, but could not be pickled."""
+    left_out: dict[Place, tuple[str, bool]]
+    """For each variable that may be used but is not here: its refusal, and if it is callable."""
     deleted: list[Place]
     """The variables that an earlier parcel has held, and that the program no longer has."""
     constants: dict[Place, object]
@@ -79,13 +81,14 @@ class Arrival:
                 import_module(name)
         for name in manifest.plugins:
             _import_plugin(name)
-        for module, name in manifest.deleted:
-            if module in sys.modules:
-                namespace(module).pop(name, None)
-        for (module, name), refusal in manifest.left_out.items():
-            if name not in namespace(module):
-                _left_out[module, name] = refusal
-                namespace(module).setdefault("__getattr__", partial(_refuse_left_out, module))
+        for place in *manifest.deleted, *manifest.left_out:
+            if _assigned.pop(place, None) == id(value_at(place)):  # `setup` has not replaced it.
+                del namespace(place[0])[place[1]]
+        for place, (refusal, is_callable) in manifest.left_out.items():
+            _left_out[place], variables = refusal, namespace(place[0])
+            variables.setdefault("__getattr__", partial(_refuse_left_out, place[0]))
+            if is_callable and place[1] not in variables:  # A search for functions must find it.
+                assign(place, _refusing(refusal), None)
         for place, value in manifest.constants.items():
             if _constants.get(place, MISSING) is not value:
                 _set_constant(place, value)
@@ -137,6 +140,10 @@ def _difference(place: Place, value: object) -> str:
         f"{name} would have another value in a child; change it in setup= too, or pass the value "
         "in another variable"
     )
+
+
+def _refusing(refusal: str) -> Callable[..., NoReturn]:
+    return lambda *_, **__: refusals.refuse(refusal)
 
 
 def _refuse_left_out(module: str, name: str) -> NoReturn:
@@ -244,7 +251,7 @@ def assign(place: Place, value: object, _: object) -> None:
     if place[2:]:
         setattr(value_at(place[:-1]), place[-1], value)
     else:
-        namespace(place[0])[place[1]] = value
+        namespace(place[0])[place[1]], _assigned[place] = value, id(value)
     _constants.pop(place, None)
     _equal.pop(place, None)
 
@@ -263,6 +270,13 @@ def without_hooks(hooks: list[tuple[type, str]], make: Any, arguments: Any) -> o
     finally:
         for each in present:
             setattr(*each)
+
+
+def keep_only(kind: type, names: list[str]) -> None:
+    """cloudpickle fills the class of an earlier call again, which may have had more attributes."""
+    for name in vars(kind).keys() - names:
+        if name[:2] != "__" or callable(vars(kind)[name]):
+            delattr(kind, name)
 
 
 def fill_members(kind: Any, attributes: dict[str, dict[str, object]]) -> None:
