@@ -1006,6 +1006,21 @@ PROGRAMS = {
         import inspect, lab
         def compute(n): return [name for name, _ in inspect.getmembers(lab, inspect.isclass)]
     """,
+    "a search that passes over a function with a connection": """
+        # LAB
+        import sqlite3
+        DB = sqlite3.connect(":memory:")
+        def rule_a(n): return n
+        def store(n): return DB.execute("select 1")
+        # SCRIPT
+        import lab
+        def compute(n): return [f(n) for name, f in vars(lab).items() if "rule" in name]
+    """,
+    "a marker of a script that has imported multiprocessing": """
+        import multiprocessing
+        NO_LIMIT = object()
+        def compute(n, limit=NO_LIMIT): return limit is NO_LIMIT
+    """,
     "main fits a model": """
         from sklearn.linear_model import Ridge
         model = Ridge()

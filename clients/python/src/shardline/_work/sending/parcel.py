@@ -113,7 +113,7 @@ class Parcel:
             {name: _compressed(source, token) for name, source in sources.items()},
             list(reach.imports),
             reach.program.plugins if self.options.uses_libraries else [],
-            {place: (text, callable(value_at(place))) for place, text in reach.left_out.items()},
+            {k: (v, type(value_at(k)) is FunctionType) for k, v in reach.left_out.items()},
             sorted(deleted),
             reach.constants,
             {place: tuple(each) for place, each in reach.expected.items()},
@@ -375,7 +375,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         home = module, outermost
         has_name = value_at((module, *value.__qualname__.split("."))) is value
         if module in self._program.own and has_name:
-            self.reach.variable(home)
+            self.reach.variable(home, is_guess=home in self._inside)
         elif module not in self._program.own and (has_name or place_of(value)):
             if module is None or module.partition(".")[0] not in ("shardline", "cloudpickle"):
                 self.reach.meet_name(value, (module or "builtins", outermost))

@@ -143,7 +143,7 @@ class Program:
         return {
             id(value): (module, name)
             for module, each in reversed(sys.modules.copy().items())  # The one that made it wins.
-            if module not in self.own and module != "builtins"
+            if id(namespace_of(each)) not in self.names and module != "builtins"
             for name, value in namespace_of(each).copy().items()
             if is_marker(value)
         }

@@ -49,7 +49,7 @@ class Manifest(NamedTuple):
     plugins: list[str]
     """A worker may lack these."""
     left_out: dict[Place, tuple[str, bool]]
-    """For each variable that may be used but is not here: its refusal, and if it is callable."""
+    """For each variable that may be used but is not here: its refusal, and if it is a function."""
     deleted: list[Place]
     """The variables that an earlier parcel has held, and that the program no longer has."""
     constants: dict[Place, object]
@@ -84,10 +84,10 @@ class Arrival:
         for place in *manifest.deleted, *manifest.left_out:
             if _assigned.pop(place, None) == id(value_at(place)):  # `setup` has not replaced it.
                 del namespace(place[0])[place[1]]
-        for place, (refusal, is_callable) in manifest.left_out.items():
+        for place, (refusal, is_function) in manifest.left_out.items():
             _left_out[place], variables = refusal, namespace(place[0])
             variables.setdefault("__getattr__", partial(_refuse_left_out, place[0]))
-            if is_callable and place[1] not in variables:  # A search for functions must find it.
+            if is_function and place[1] not in variables:  # A search for functions must find it.
                 assign(place, _refusing(refusal), None)
         for place, value in manifest.constants.items():
             if _constants.get(place, MISSING) is not value:
