@@ -12,6 +12,9 @@
  * With JOINT, as from cluster version 3, the promotion also names the voter that is to go. Until the
  * next change, a majority is one of the old voters and one of the new. That change removes either of the two.
  * With GROW, as in a restore, only replica 1 votes at first, and 0 and 2 join it in one such change.
+ * With N=5 and RESIZE=5, the two LEAVERS are learners that get their votes one by one, and with RESIZE=3 they are
+ * voters that go. With N=6 and JOINT, five voters swap one. Only one disk is bad, so every answer is honest, whether or
+ * not its sender has rebooted. Three answers beside its own are therefore the rule for five voters after a power cut.
  *
  * Checked: no term has two leaders, every leader has every entry that is committed in an
  * earlier term, and no replica that lacks one could be elected. With OUTLIVES, the two replicas in that
@@ -28,6 +31,7 @@
  *         NO_PENDING    it ignores changes that are not known to be committed
  *         BARE_MEMBERS  (SHRINK) a learner's membership comes without a floor
  *         HALF          answers from half the voters are enough
+ *         TWO_SILENT    (N=5) two of five voters may be silent
  *         NO_FENCE      it does not fence a removed voter
  *         AT_ONCE       (JOINT) the new voters take over with no joint step
  *         NEW_ONLY      (JOINT) vouching is content with a majority of the new voters
@@ -36,7 +40,10 @@
  *         OUTLIVES without JOINT, which is the order of cluster version 2
  * REACH asserts that it never rejoins by a membership that it had not known, and must fail.
  */
+#ifndef N
 #define N 4
+#endif
+#define ALL ((1 << N) - 1)
 #ifndef T
 #define T 2
 #endif
@@ -44,23 +51,25 @@
 #define C 2
 #endif
 #ifndef RUNNERS
-#define RUNNERS 15
+#define RUNNERS ALL
 #endif
 #ifndef LEARNER
-#define LEARNER 3
+#define LEARNER (N - 1)
 #endif
 #ifndef LEAVERS
 #define LEAVERS 6
 #endif
 #ifdef GROW
 #define LEARNERS 13
+#elif defined(RESIZE)
+#define LEARNERS (RESIZE == 5 -> LEAVERS : 0)
 #else
 #define LEARNERS BIT(LEARNER)
 #endif
 #define ENTRIES (T * (C + 1))
 
 #define BIT(i) (1 << (i))
-#define COUNT(s) (((s) & 1) + ((s) >> 1 & 1) + ((s) >> 2 & 1) + ((s) >> 3 & 1))
+#define COUNT(s) (((s) & 1) + ((s) >> 1 & 1) + ((s) >> 2 & 1) + ((s) >> 3 & 1) + ((s) >> 4 & 1) + ((s) >> 5 & 1))
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 #define TAKES_PART(i) ((i) != 0 || !asking)
 #define FLOOR(i) ((i) == 0 -> floor : 0)
@@ -160,6 +169,11 @@ inline last_change(l) {
 #define CHANGES(c) \
   :: d_step { SETTLED(c) && VOTERS(c) == 2 -> propose_joint(c, 5, 0) } \
   :: d_step { SETTLED(c) && JOINED(c) -> propose(c, 0, 0) }
+#elif defined(RESIZE)
+#define RESIZED(x, c) \
+  :: d_step { RESIZE == 5 && (LEAVERS & BIT(x)) && SETTLED(c) && !(VOTERS(c) & BIT(x)) -> propose(c, BIT(x), 0) } \
+  :: d_step { RESIZE == 3 && (LEAVERS & BIT(x)) && x != c && SETTLED(c) && (VOTERS(c) & BIT(x)) -> propose(c, 0, BIT(x)) }
+#define CHANGES(c) RESIZED(0, c) RESIZED(1, c) RESIZED(2, c) RESIZED(3, c) RESIZED(4, c)
 #elif defined(JOINT)
 #ifdef AT_ONCE
 #define ENTER(x, c) x != c -> propose(c, BIT(LEARNER), BIT(x))
@@ -312,7 +326,9 @@ inline start_round(t) {
   ((m) / (C + 1) == newest / (C + 1) || HOLDS(leaderLog[(m) / (C + 1) + 1], newest)))
 #endif
 
-#ifdef HALF
+#if defined(TWO_SILENT)
+#define ENOUGH(m) (COUNT(voters[m]) - 3)
+#elif defined(HALF)
 #define ENOUGH(m) ((COUNT(voters[m]) + 1) / 2)
 #else
 #define ENOUGH(m) (COUNT(voters[m]) / 2 + 1)
@@ -322,7 +338,7 @@ inline start_round(t) {
 #ifdef NEW_ONLY
 #define ENOUGH_BEFORE(m) MOST(answered, NEW(m))
 #else
-#define ENOUGH_BEFORE(m) (incoming[m] -> MOST(answered, OLD(m)) : voters[m] == 15 && COUNT(answered & ~BIT(LEARNER)) >= 2)
+#define ENOUGH_BEFORE(m) (incoming[m] -> MOST(answered, OLD(m)) : N == 4 && voters[m] == 15 && COUNT(answered & ~BIT(LEARNER)) >= 2)
 #endif
 
 inline decide() {
@@ -354,12 +370,22 @@ inline decide() {
   fi
 }
 
-#define REPLICA(i) OWN(i) GOING_BACK(i) HEAR(i, 0) HEAR(i, 1) HEAR(i, 2) HEAR(i, 3)
+#if N == 4
+#define FURTHER(WHAT)
+#define HEAR_FURTHER(i)
+#elif N == 5
+#define FURTHER(WHAT) WHAT(4)
+#define HEAR_FURTHER(i) HEAR(i, 4)
+#else
+#define FURTHER(WHAT) WHAT(4) WHAT(5)
+#define HEAR_FURTHER(i) HEAR(i, 4) HEAR(i, 5)
+#endif
+#define REPLICA(i) OWN(i) GOING_BACK(i) HEAR(i, 0) HEAR(i, 1) HEAR(i, 2) HEAR(i, 3) HEAR_FURTHER(i)
 
 active proctype group() {
-  voters[0] = 15 & ~LEARNERS;
+  voters[0] = ALL & ~LEARNERS;
   do
-  REPLICA(0) REPLICA(1) REPLICA(2) REPLICA(3) ANSWER(1) ANSWER(2) ANSWER(3)
+  REPLICA(0) REPLICA(1) REPLICA(2) REPLICA(3) FURTHER(REPLICA) ANSWER(1) ANSWER(2) ANSWER(3) FURTHER(ANSWER)
 #ifdef OUTLIVES
   :: d_step { check_outlives() }
 #else

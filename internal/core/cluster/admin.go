@@ -186,6 +186,10 @@ func (c *Cluster) Admin(command string, body []byte, done func(reply []byte, err
 		c.Sync(func(err error) { reply(c.View().Settings(), err) })
 	case command == admin.ListMembers:
 		c.Sync(func(err error) { reply(c.listMembers(), err) })
+	case command == admin.GetReplicas:
+		c.Sync(func(err error) {
+			reply(admin.ReplicaCount{Replicas: c.state.WantedReplicas(), Resizing: c.state.Resizing(), Version: admin.Version(c.state.Version)}, err)
+		})
 	case backup.IsCommand(command):
 		c.backups.Command(command, body, done)
 	case command == admin.VouchNode:
@@ -249,7 +253,7 @@ var changeKinds = map[string]catalog.Kind{
 	admin.CreateSpace: catalog.CreateSpace, admin.DropSpace: catalog.DropSpace, admin.EmptySpace: catalog.EmptySpace,
 	admin.PutSetting: catalog.PutSetting, admin.DeleteSetting: catalog.DeleteSetting, admin.SetBag: catalog.SetBag,
 	admin.SetSpace: catalog.SetSpace, admin.Pause: catalog.Pause, admin.Unpause: catalog.Unpause,
-	admin.DrainNode: catalog.Drain, admin.RemoveNode: catalog.Remove,
+	admin.DrainNode: catalog.Drain, admin.RemoveNode: catalog.Remove, admin.SetReplicas: catalog.SetReplicas,
 }
 
 func (c *Cluster) parseChange(command string, body []byte) (*catalog.Change, *errcode.Error) {
@@ -261,7 +265,8 @@ func (c *Cluster) parseChange(command string, body []byte) (*catalog.Change, *er
 		admin.Space
 		admin.SettingChange
 		admin.NodeRef
-		Request uint64 `json:"request"`
+		Replicas int    `json:"replicas"`
+		Request  uint64 `json:"request"`
 	}
 	if err := json.Unmarshal(body, &fields); err != nil {
 		return nil, errcode.New(errcode.Invalid, "the body of %s is malformed: %v", command, err)
@@ -282,6 +287,10 @@ func (c *Cluster) parseChange(command string, body []byte) (*catalog.Change, *er
 		bag, err := c.parseChoice(body)
 		change.Bag = bag
 		return change, err
+	case catalog.SetReplicas:
+		if change.Replicas = fields.Replicas; c.version() < wire.Version6 {
+			return nil, errcode.New(errcode.Version, "the number of replicas can change once every node runs release 0.6")
+		}
 	case catalog.DropSpace, catalog.EmptySpace:
 		change.Space = &catalog.Space{ID: fields.ID}
 	case catalog.PutSetting, catalog.DeleteSetting:

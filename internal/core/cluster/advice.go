@@ -50,6 +50,9 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 	if nodes := state.StorageNodes(); nodes < state.Replicas {
 		say("Only %d nodes may hold replicas, and each shard needs %d. Add a node with an empty folder, and without --gateway-only.", nodes, state.Replicas)
 	}
+	if left := state.Resizing(); left > 0 && state.Unreplicated() == 0 && state.AwaitingCopies() == 0 {
+		say("%d shards have yet to reach %d replicas, which needs as many nodes that are up and have room.", min(left, len(shards)), state.WantedReplicas())
+	}
 	if catalogDown {
 		say("The catalog has no leader, so spaces, tokens and members cannot change. It is kept by %s.",
 			strings.Join(groups[state.OwnGroup()].Replicas, ", "))

@@ -4,9 +4,11 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/wal"
 )
 
@@ -21,6 +23,10 @@ import (
 // that are not in doubt themselves. Half would not do: it misses what the membership before committed.
 // But after a promotion, joint or not, a majority of the voters before it does, since that meets every majority of
 // both. So a move survives the loss of the old or the new voter together with the other's reboot.
+//
+// From five voters on, the rule also does without one whose disk is gone or known to be bad, once it has waited for goneTicks.
+// Then a cluster returns from a power cut that one machine has not survived. Every majority has two of the other voters
+// of five, so that allows for one further disk that has gone back unseen, or for two of seven.
 //
 // Whoever holds a forgotten promise may still be completing its majority, after the rest
 // have answered. Its own answer covers that, unless it is silent, has been removed, or has
@@ -55,6 +61,10 @@ const (
 	// fenceTicks is how long to wait for a silent voter on a reachable node, since a
 	// fence costs an election.
 	fenceTicks = 50
+	// goneTicks is how long a machine has to boot before the others may go on without its answer.
+	goneTicks = int(30 * time.Second / env.TickInterval)
+	// spareVoters is the fewest that can do so.
+	spareVoters = 5
 	// oneBadDiskVoters is the most voters among which no second disk may go back in time.
 	oneBadDiskVoters = 3
 )
@@ -65,7 +75,8 @@ type vouching struct {
 	fence uint64
 	// memberships are the newest one committed, and then those in some log after it.
 	memberships []Membership
-	ticks       int
+	// began is the host's tick at the first round.
+	began, ticks int
 	// disputed is set if the answers were enough, but showed a dispute.
 	disputed bool
 }
@@ -85,7 +96,7 @@ func (h *Host) AcceptedByPeers() bool {
 func (h *Host) KnownOlder() (count int) {
 	count = len(h.lost)
 	for _, r := range h.replicas {
-		if r.state.Doubt == doubtOlder || r.state.Doubt != trusted && h.starts.mending {
+		if r.isKnownOlder() {
 			count++
 		}
 	}
@@ -112,8 +123,17 @@ func (r *replica) takesOperatorsWord() bool {
 	return r.state.Doubt != trusted && (r.raft != nil || r.vouching != nil)
 }
 
+func (r *replica) newVouching() *vouching {
+	return &vouching{poll: poll{r: r}, memberships: r.knownMemberships(), began: r.host.ticks}
+}
+
+// isKnownOlder reports whether the disk has surely gone back in time, is damaged, or is a superseded copy.
+func (r *replica) isKnownOlder() bool {
+	return r.state.Doubt == doubtOlder || r.state.Doubt != trusted && r.host.starts.mending
+}
+
 func (r *replica) seekVouchers() {
-	v := &vouching{poll: poll{r: r}, memberships: r.knownMemberships()}
+	v := r.newVouching()
 	r.vouching = v
 	r.keepTicking()
 	v.startRound(0)
@@ -127,7 +147,7 @@ func (r *replica) recheckFloor() {
 		return
 	}
 	if r.recheck == nil {
-		r.recheck = &vouching{poll: poll{r: r}, memberships: r.knownMemberships()}
+		r.recheck = r.newVouching()
 		r.recheck.startRound(0)
 	} else {
 		r.recheck.ask()
@@ -180,6 +200,13 @@ func (v *vouching) tick() {
 	}
 }
 
+// toldMembership is one in an answer. The first also says whether the sender is in doubt only because it has rebooted.
+// Release 0.5 never says so, and ignores it.
+type toldMembership struct {
+	Membership
+	OnlyRebooted bool `json:"only_rebooted,omitempty"`
+}
+
 // answer tells a replica in doubt how far this one has got. It waits until that is
 // durable, so that no floor is set by entries that a crash could take back. The asker's start
 // must be durable too, so that no crash lets an earlier one back in.
@@ -211,7 +238,11 @@ func (r *replica) answer(to NodeID, ask *message) {
 	}
 	reply.logTerm, reply.index = last.term, last.index
 	reply.past = r.past(to).encode()
-	reply.body, _ = json.Marshal(known) // It holds only numbers and booleans.
+	told := make([]toldMembership, len(known))
+	for i := range known {
+		told[i] = toldMembership{known[i], i == 0 && r.state.Doubt != trusted && !r.isKnownOlder()}
+	}
+	reply.body, _ = json.Marshal(told) // It holds only numbers and booleans.
 	r.host.whenDurable(max(r.written, r.host.starts.written), func() { r.host.send(to, reply) })
 }
 
@@ -227,8 +258,12 @@ func (v *vouching) receive(from NodeID, m *message, p past) {
 		return
 	}
 	a := readAnswer(from, m, p)
-	if len(m.body) > 0 && json.Unmarshal(m.body, &a.memberships) != nil {
+	var told []toldMembership
+	if len(m.body) > 0 && json.Unmarshal(m.body, &told) != nil {
 		return
+	}
+	for _, t := range told {
+		a.memberships, a.onlyRebooted = append(a.memberships, t.Membership), a.onlyRebooted || t.OnlyRebooted
 	}
 	if LossBetween(a.last.term, v.r.commitTerm()) {
 		a.memberships = nil // They are older than this replica's, or of the lost time.
@@ -282,6 +317,15 @@ func (v *vouching) silent(m Member) bool {
 	return !answered && m.ID != v.r.id
 }
 
+// isMissing reports whether m is silent, or its disk is known to be bad.
+func (v *vouching) isMissing(m Member) bool {
+	if m.ID == v.r.id {
+		return v.r.isKnownOlder()
+	}
+	a := v.answers[m.ID]
+	return !a.sound && !a.onlyRebooted
+}
+
 // weigh reports whether the answers are enough for one membership, and whether they
 // count only after a fence.
 func (v *vouching) weigh(membership Membership) (enough, needsFence bool) {
@@ -290,7 +334,8 @@ func (v *vouching) weigh(membership Membership) (enough, needsFence bool) {
 	sound := membership.countVoters(func(m Member) bool { return v.answers[m.ID].sound })
 	votedBefore := func(m Member) bool { return m.ID != membership.Promoted && !m.Incoming }
 	soundBefore := membership.countVoters(func(m Member) bool { return v.answers[m.ID].sound && votedBefore(m) })
-	enough = silent == 0 || sound > voters/2 || soundBefore > membership.countVoters(votedBefore)/2
+	enough = silent == 0 || sound > voters/2 || soundBefore > membership.countVoters(votedBefore)/2 ||
+		voters >= spareVoters && membership.countVoters(v.isMissing) <= 1 && r.host.ticks-v.began >= goneTicks
 	switch {
 	case !membership.votes(r.id):
 		return enough, false

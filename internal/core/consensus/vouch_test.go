@@ -78,10 +78,11 @@ func TestAWholeClusterReturnsAfterAPowerCut(t *testing.T) {
 	}
 }
 
-// Nothing tells them from four of which two have gone back in time.
-func TestFourOfFiveWaitAfterAPowerCutForTheFifthOrTheOperator(t *testing.T) {
+// Nothing tells them from four of which two have gone back in time, so they first give the fifth time to boot.
+func TestFourOfFiveReturnAfterAPowerCut(t *testing.T) {
 	for name, remedy := range map[string]func(w *world){
 		"the fifth": func(w *world) { w.nodes[0].start() },
+		"time":      func(w *world) { w.run(30 * time.Second) },
 		"the operator": func(w *world) {
 			for _, n := range w.nodes[1:4] {
 				n.host.Vouch()
@@ -105,6 +106,42 @@ func TestFourOfFiveWaitAfterAPowerCutForTheFifthOrTheOperator(t *testing.T) {
 			require.Equal(t, 6, w.ledgers[0].commands())
 		})
 	}
+}
+
+func TestFourOfFiveKeepWhatTheFifthAndAnOlderDiskHadConfirmed(t *testing.T) {
+	w := newWorld(t, 1, 5, 5, 1)
+	older := w.nodes[1]
+	backup := older.backup()
+	w.isolate(w.nodes[3])
+	w.isolate(w.nodes[4])
+	w.write(0, 5, 100)
+	for _, n := range w.nodes {
+		n.cutPower()
+	}
+	w.heal()
+	older.restore(backup, true)
+	w.nodes[3].start()
+	w.nodes[4].start()
+	w.run(time.Minute)
+	require.Nil(t, w.leader(0), "the only witnesses are both down")
+	w.nodes[2].start()
+	w.until("the repair", 35*time.Second, w.settled)
+	require.Equal(t, 5, older.machines[0].count)
+}
+
+func TestFourOfFiveWaitIfADiskIsKnownToBeOlder(t *testing.T) {
+	w := newWorld(t, 1, 5, 5, 1)
+	known, unseen := w.nodes[1], w.nodes[2]
+	knownBackup, unseenBackup := known.backup(), unseen.backup()
+	w.isolate(w.nodes[3])
+	w.isolate(w.nodes[4])
+	w.write(0, 5, 100)
+	w.nodes[0].kill()
+	known.restore(knownBackup, false)
+	unseen.restore(unseenBackup, true)
+	w.heal()
+	w.run(time.Minute)
+	require.Nil(t, w.leader(0))
 }
 
 func TestOneOfFiveRejoinsAfterARebootWhileAnotherIsDown(t *testing.T) {

@@ -30,7 +30,7 @@ const (
 
 // IsNodeCommand reports whether a command only shows or mends the nodes, and so may run during a restore.
 func IsNodeCommand(command string) bool {
-	return slices.Contains([]string{GetStatus, ListMembers, DrainNode, RemoveNode, VouchNode, CatchUpNode, RebuildCatalog}, command) || IsRecoveryCommand(command)
+	return slices.Contains([]string{GetStatus, ListMembers, GetReplicas, SetReplicas, DrainNode, RemoveNode, VouchNode, CatchUpNode, RebuildCatalog}, command) || IsRecoveryCommand(command)
 }
 
 // IsRecoveryCommand reports whether a command is a step of `shardline recover`.

@@ -25,3 +25,15 @@ type Member struct {
 	// Replicas counts the shards, and the catalog, that have or may still need a replica on the node.
 	Replicas int `json:"replicas"`
 }
+
+// SetReplicas takes a ReplicaCount, and needs cluster version 6. GetReplicas replies with one, as new as the catalog was when it was sent.
+const SetReplicas, GetReplicas = "replicas.set", "replicas.get"
+
+// ReplicaCount is how many replicas each shard is to have.
+type ReplicaCount struct {
+	Replicas int `json:"replicas"`
+	// Resizing counts the shards, and the catalog, that have yet to reach that number.
+	Resizing int `json:"resizing,omitempty"`
+	// Version is the catalog's. A change names the one that its caller has read.
+	Version Version `json:"version,omitempty"`
+}

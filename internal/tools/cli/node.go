@@ -17,8 +17,8 @@ import (
 const drainPoll = 200 * time.Millisecond
 
 func newNodeCommand() *cobra.Command {
-	return commandFamily("node", "Drain, remove, vouch for and catch up nodes",
-		newNodeDrainCommand(), newNodeRemoveCommand(), newNodeVouchCommand(), newNodeCatchUpCommand(), newNodeRebuildCatalogCommand())
+	return commandFamily("node", "Drain, remove, vouch for and catch up nodes, and set the number of replicas",
+		newNodeDrainCommand(), newNodeRemoveCommand(), newNodeReplicasCommand(), newNodeVouchCommand(), newNodeCatchUpCommand(), newNodeRebuildCatalogCommand())
 }
 
 func newNodeDrainCommand() *cobra.Command {

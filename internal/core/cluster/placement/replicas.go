@@ -118,8 +118,8 @@ func Initial(members []catalog.Member, groups, replicas int) [][]uint64 {
 	return rows
 }
 
-// MoveReplicas returns the Retarget changes to make now. It first replaces voters
-// that must go. Then, in groups that are whole and at rest, quietest first, it
+// MoveReplicas returns the Retarget changes to make now. It first gives groups the wanted number of
+// voters, and replaces those that must go. Then, in groups that are whole and at rest, quietest first, it
 // separates replicas that share a zone or host and evens out the nodes' counts. Each
 // such move lowers the crowding or the spread of counts, so the moves come to an end.
 func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shard) []catalog.Change {
@@ -136,15 +136,31 @@ func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shar
 
 	var changes []catalog.Change
 	moved := make([]bool, len(s.Groups))
+	mayMove := func(g int) bool {
+		group := &s.Groups[g]
+		// A catalog that was rebuilt from an old copy may not know where a group has gone.
+		leader := l.byID[shards[g].Leader]
+		elsewhere := leader != nil && leader.up && !group.SettledOn(leader.id) && catalog.Base(s.Version) != 0
+		return !moved[g] && !shards[g].Silent && (elsewhere || l.haveMajority(group, group.Holds))
+	}
+	retarget := func(g int, voters []uint64) {
+		moved[g] = true
+		changes = append(changes, catalog.Change{Kind: catalog.Retarget, Group: uint32(g), Epoch: s.Groups[g].Epoch, Voters: voters})
+	}
+	for _, g := range order {
+		if !mayMove(g) {
+			continue
+		}
+		if voters := l.resize(&s.Groups[g], shards[g].Leader, s.WantedReplicas()); voters != nil {
+			retarget(g, voters)
+		}
+	}
 	for _, choose := range []func(*catalog.Group, Shard, []*node) (int, *node){l.repair, l.relieve, l.improve} {
 		for _, g := range order {
-			group := &s.Groups[g]
-			// A catalog that was rebuilt from an old copy may not know where a group has gone.
-			leader := l.byID[shards[g].Leader]
-			elsewhere := leader != nil && leader.up && !group.SettledOn(leader.id) && catalog.Base(s.Version) != 0
-			if moved[g] || shards[g].Silent || !elsewhere && !l.haveMajority(group, group.Holds) {
+			if !mayMove(g) {
 				continue
 			}
+			group := &s.Groups[g]
 			voters := l.lookUp(group.Voters)
 			place, to := choose(group, shards[g], voters)
 			if to == nil || to.arriving >= maxArriving && !group.Holds(to.id) {
@@ -158,8 +174,8 @@ func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shar
 			to.replicas++
 			to.arriving++
 			ids := slices.Clone(group.Voters)
-			ids[place], moved[g] = to.id, true
-			changes = append(changes, catalog.Change{Kind: catalog.Retarget, Group: uint32(g), Epoch: group.Epoch, Voters: ids})
+			ids[place] = to.id
+			retarget(g, ids)
 		}
 	}
 	return changes

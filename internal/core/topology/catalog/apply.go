@@ -29,6 +29,7 @@ func (s *State) Apply(changes []Change) (*State, []Result) {
 	}
 	next.Requests = slices.Clip(next.Requests[max(0, len(next.Requests)-limits.CatalogRequests):])
 	next.forgetDeparted()
+	next.endGrowth()
 	return &next, results
 }
 
@@ -50,7 +51,9 @@ func (s *State) apply(c *Change) (result Result) {
 		result.Err = s.retire(c.Member, Removed)
 	case Retarget:
 		unknown := slices.ContainsFunc(c.Voters, func(id uint64) bool { return s.Member(id) == nil })
-		if group := &s.Groups[c.Group]; group.Epoch == c.Epoch && !unknown {
+		group := &s.Groups[c.Group]
+		dropsTooMany := len(c.Voters) < min(len(group.Voters), s.WantedReplicas()) // It was planned for an earlier number.
+		if group.Epoch == c.Epoch && !unknown && !dropsTooMany {
 			group.retarget(c.Voters)
 		}
 	case Settle:
@@ -58,6 +61,8 @@ func (s *State) apply(c *Change) (result Result) {
 			group.Leaving, group.Settled = nil, *c.Settled
 			s.confirm(c.Group)
 		}
+	case SetReplicas:
+		result.Err = s.setReplicas(c.Replicas)
 	case Vacate:
 		s.vacate(c.Member.ID)
 	case CreateSpace:
@@ -165,9 +170,9 @@ func (s *State) retire(ref *Member, state MemberState) *errcode.Error {
 	default:
 		return errcode.New(errcode.Invalid, "no node has the address %q; `shardline status` lists them", ref.Addr)
 	}
-	if others := s.StorageNodes() - 1; member.Stores() && others < s.Replicas {
+	if others := s.StorageNodes() - 1; member.Stores() && others < s.WantedReplicas() {
 		return errcode.New(errcode.Invalid, "without %s there would be %d nodes for %d replicas of each shard; add a node first",
-			member.Addr, others, s.Replicas)
+			member.Addr, others, s.WantedReplicas())
 	}
 	member.State = max(member.State, state)
 	return nil

@@ -339,8 +339,8 @@ func (z *Cap) Msgsize() (s int) {
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(17)
-	var zb0001Mask uint32 /* 17 bits */
+	zb0001Len := uint32(18)
+	var zb0001Mask uint32 /* 18 bits */
 	_ = zb0001Mask
 	if z.Member == nil {
 		zb0001Len--
@@ -405,6 +405,10 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.ClusterVersion == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000
+	}
+	if z.Replicas == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -560,6 +564,11 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "version"
 			o = append(o, 0xa7, 0x76, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint32(o, z.ClusterVersion)
+		}
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "replicas"
+			o = append(o, 0xa8, 0x72, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x73)
+			o = msgp.AppendInt(o, z.Replicas)
 		}
 	}
 	return
@@ -893,6 +902,12 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ClusterVersion")
 				return
 			}
+		case "replicas":
+			z.Replicas, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replicas")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -953,7 +968,7 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += msgp.IntSize
 	}
-	s += 8 + msgp.StringPrefixSize + len(z.Pattern) + 5 + msgp.Uint64Size + 8 + msgp.Uint32Size
+	s += 8 + msgp.StringPrefixSize + len(z.Pattern) + 5 + msgp.Uint64Size + 8 + msgp.Uint32Size + 9 + msgp.IntSize
 	return
 }
 
@@ -1869,8 +1884,8 @@ func (z *Space) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.ClusterVersion == 0 {
 		zb0001Len--
@@ -1907,6 +1922,10 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Bags == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
+	}
+	if z.GrowingTo == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2046,6 +2065,11 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "GrowingTo"
+			o = append(o, 0xa9, 0x47, 0x72, 0x6f, 0x77, 0x69, 0x6e, 0x67, 0x54, 0x6f)
+			o = msgp.AppendInt(o, z.GrowingTo)
 		}
 	}
 	return
@@ -2355,6 +2379,12 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "GrowingTo":
+			z.GrowingTo, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GrowingTo")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2393,5 +2423,6 @@ func (z *State) Msgsize() (s int) {
 	for za0011 := range z.Bags {
 		s += z.Bags[za0011].Msgsize()
 	}
+	s += 10 + msgp.IntSize
 	return
 }

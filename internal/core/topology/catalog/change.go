@@ -39,6 +39,8 @@ const (
 	Unpause
 	// DecideCap ends the open intent of Bag that has the serial of Bag.Intent, as that IsRefused or not. It needs version 6.
 	DecideCap
+	// SetReplicas has every group change to Replicas voters. It needs version 6.
+	SetReplicas
 )
 
 // Change is one command to the catalog.
@@ -66,6 +68,7 @@ type Change struct {
 	Seen uint64 `msg:"seen,omitempty"`
 
 	ClusterVersion uint32 `msg:"version,omitempty"`
+	Replicas       int    `msg:"replicas,omitempty"`
 }
 
 // Entry is one entry of the catalog's log. It makes one new version.

@@ -1,8 +1,8 @@
 package catalog
 
-// IsChoice reports whether c is an owner's choice for a space or a bag, which a later one may replace.
+// IsChoice reports whether c is an owner's choice for a space, a bag or the cluster, which a later one may replace.
 func (c *Change) IsChoice() bool {
-	return c != nil && (c.Kind == SetSpace || c.Kind == Pause || c.Kind == Unpause || c.Kind == SetBag)
+	return c != nil && (c.Kind == SetSpace || c.Kind == Pause || c.Kind == Unpause || c.Kind == SetBag || c.Kind == SetReplicas)
 }
 
 // Undoes reports whether one choice would take back some of another.
@@ -14,6 +14,8 @@ func (c *Change) Undoes(other *Change) bool {
 		return c.Space.Name == other.Space.Name && (differ(c.MaxBytes, other.MaxBytes) || differ(c.Share, other.Share))
 	case c.Kind == Pause && other.Kind == Unpause, c.Kind == Unpause && other.Kind == Pause:
 		return c.Space.Name == other.Space.Name && PausedBags(PausedPattern(c.Pattern)).Meets(PausedPattern(other.Pattern))
+	case c.Kind == SetReplicas && other.Kind == SetReplicas:
+		return c.Replicas != other.Replicas
 	default:
 		return false
 	}

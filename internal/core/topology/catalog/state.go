@@ -114,9 +114,10 @@ type Setting struct {
 
 // State is one version of the catalog.
 type State struct {
-	Cluster  uint64
-	Version  uint64
-	Shards   uint32
+	Cluster uint64
+	Version uint64
+	Shards  uint32
+	// Replicas is how many every group has, unless it is being restored or recovered.
 	Replicas int
 	Members  []Member // by ID
 	// Former are the latest members to have been forgotten, oldest first.
@@ -145,6 +146,8 @@ type State struct {
 	Uncounted bool `msg:",omitempty"`
 	// Bags has the listed ones in the order of their listings. It needs version 4.
 	Bags []Bag `msg:",omitempty"`
+	// GrowingTo, unless it is zero, is a higher number of replicas that the groups are being given. It needs version 6.
+	GrowingTo int `msg:",omitempty"`
 }
 
 // New returns the first version of a catalog. voters has one row for each shard
