@@ -80,7 +80,7 @@ The first rule counted any answer, and so assumed that all other disks were soun
   answers. So among four voters or more, an answer in doubt calls for the fence. Three voters pay nothing.
 - Lowering a floor follows the same rule, fence included. It used to give up wherever a fence was needed.
 
-**The price.** Four of five used to return by themselves after a power cut. Now they wait for the fifth or the operator, as two of three always did.
+**The price.** Four of five used to return by themselves after a power cut. They then waited for the fifth or the operator, until [0.6 limited that wait](five-voters.md).
 No rule can avoid it: four honest disks look just like two that were behind and two that were rolled back to the same point.
 
 | How it showed | Cause | Fix |

@@ -67,6 +67,7 @@ var faults = map[string]fault{
 	"stay-dead":        stayDead,
 	"readdress":        readdress,
 	"rolling-restart":  rollingRestart,
+	"vary-replicas":    varyReplicas,
 }
 
 // needReplicas has the faults that the promises cover only with this many replicas.
