@@ -128,9 +128,7 @@ func (v *server) open(e env.Env) (world.Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.isWide() || s.values.held != nil {
-		n.WatchEntries(v.checkSpans)
-	}
+	n.WatchEntries(v.checkSpans)
 	v.countStats()
 	if id := n.Cluster().Self(); v.id != 0 && id != v.id {
 		s.counts["new identities"]++

@@ -79,6 +79,7 @@ type simulation struct {
 	spans     spans
 	wideWork  wideWork
 	values    values
+	saving    saving
 }
 
 // Run plays one seed, and tells its story to log unless that is nil.
@@ -126,6 +127,7 @@ func (s *simulation) play(t *world.Task) {
 	s.startAbandoning()
 	s.startFanIn()
 	s.startFunnels()
+	s.startSaving(t, operator, 1)
 	s.actor(s.newClient(), s.churnSpaces)
 	s.actor(s.newClient(), s.raceSpaces)
 
@@ -148,6 +150,7 @@ func (s *simulation) play(t *world.Task) {
 	s.auditCampaign(t, operator)
 	s.auditHotTuples(t, operator)
 	s.auditWideWork(t, operator)
+	s.saving.audit(t, operator)
 	s.auditLeftovers(t, operator)
 	for _, server := range s.servers {
 		server.countStats()

@@ -61,6 +61,11 @@ func TestLargeValues(t *testing.T) {
 	playSeeds(t, sim.RunValues, "snapshots", "values of a finish", "values of a fail", "puts left open", "late pieces refused", "values deleted")
 }
 
+func TestSavedProgress(t *testing.T) {
+	playSeeds(t, sim.RunSaves, "snapshots", "saves refused: claim_lost", "late saves", "kept values read", "large states read from another space",
+		"saved jobs removed", "jobs requeued afresh")
+}
+
 func TestCappedBags(t *testing.T) {
 	playSeeds(t, sim.RunCaps, "tops of capped bags", "caps lifted", "parts closed", "settings abandoned")
 }

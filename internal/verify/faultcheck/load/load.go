@@ -84,6 +84,7 @@ var workloads = map[string]workload{
 	"abandons":   startAbandons,
 	"quotas":     startQuotas,
 	"values":     startValues,
+	"saves":      startSaves,
 	"pauses":     startPauses,
 }
 

@@ -40,6 +40,7 @@ var Bugs = slices.Concat(
 	startBugs,
 	steeringBugs,
 	repairBugs,
+	saveBugs,
 	scheduleBugs,
 	settleBugs,
 	sharingBugs,

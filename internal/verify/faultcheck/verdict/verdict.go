@@ -24,6 +24,7 @@ const (
 	TrueNone     Promise = "no-false-none"
 	Intact       Promise = "nothing-invented"
 	OneResult    Promise = "one-result-per-job"
+	TrueProgress Promise = "true-progress"
 	FullLease    Promise = "full-lease"
 	FairTries    Promise = "no-try-without-cause"
 	InOrder      Promise = "in-order"
