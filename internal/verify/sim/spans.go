@@ -40,7 +40,7 @@ func (v *server) checkSpans(shard uint32, index uint64, m *machine.Machine) {
 			continue
 		}
 		if *bag.home == shard {
-			s.noteSpan(bag, m.Span(bag.space, bag.signature))
+			s.noteSpan(bag, m.Spans.Span(bag.space, bag.signature))
 		} else {
 			s.notePart(bag, shard, m)
 		}
@@ -81,7 +81,7 @@ func (s *simulation) notePart(bag *knownBag, shard uint32, m *machine.Machine) {
 	if s.spans.parts[bag] == nil {
 		s.spans.parts[bag] = map[uint32]bool{}
 	}
-	parts, part := s.spans.parts[bag], m.Part(bag.space, bag.signature)
+	parts, part := s.spans.parts[bag], m.Spans.Part(bag.space, bag.signature)
 	holds := holds(m, store.NewBagKey(bag.space, wire.Waiting, bag.signature))
 	switch {
 	case part.Epoch != 0 && !part.IsClosed:

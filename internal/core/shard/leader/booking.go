@@ -64,7 +64,7 @@ func (l *leader) bookIfDue() {
 	var sizes command.Sizes
 	for _, space := range all.view.SpacesWithQuotas() {
 		q := all.bySpace[space.ID]
-		notes := command.Size{Space: command.NotesOn(q.space), Bytes: l.machine.KeptBytes(q.space), Ahead: l.arrivedBytes(q)}
+		notes := command.Size{Space: command.NotesOn(q.space), Bytes: l.machine.Requests.KeptBytes(q.space), Ahead: l.arrivedBytes(q)}
 		room := l.roomToBook(q)
 		underWay := command.Size{Space: command.UnderWayTo(q.space), Bytes: room.Bytes - room.Ahead - notes.Ahead - l.machine.SizeOf(q.space).Bytes}
 		listed, sizes = append(listed, q), append(sizes, room, notes, underWay)

@@ -22,16 +22,16 @@ func (l *leader) recountGroups() {
 		return
 	}
 	base := view.RecountBase()
-	if base == 0 && l.machine.Respanned() != 0 { // A catalog that release 0.4 restored knows nothing of that recovery.
+	if base == 0 && l.machine.Spans.Respanned() != 0 { // A catalog that release 0.4 restored knows nothing of that recovery.
 		base = 1
 	}
-	if base > max(l.fanIns.recounted, l.machine.Recounted()) {
+	if base > max(l.fanIns.recounted, l.machine.Groups.Recounted()) {
 		l.fanIns.recounted = base
 		l.reachVersion(view.ClusterVersion)
 		l.proposeOwn(&command.Recount{Base: base, Shards: view.Shards})
-	} else if l.machine.RecountNeedsStep() && !l.fanIns.isStepping {
+	} else if l.machine.Groups.RecountNeedsStep() && !l.fanIns.isStepping {
 		l.fanIns.isStepping = true
-		l.proposeOwn(&command.Recount{Base: l.machine.Recounted(), Shards: view.Shards})
+		l.proposeOwn(&command.Recount{Base: l.machine.Groups.Recounted(), Shards: view.Shards})
 	}
 }
 

@@ -53,10 +53,10 @@ func (l *leader) forgetRecords() {
 	}
 	// A taker gets its record long before it needs one, since it may be away in that round.
 	l.match.KeepBlockedTakers(idleBefore)
-	if l.machine.Crowded() {
+	if l.machine.Requests.Crowded() {
 		l.forgetting.spill = command.Spill{Before: idleBefore, Parts: l.spillParts()}
 	}
-	if !mustWait && l.machine.Forgets(before) {
+	if !mustWait && l.machine.Requests.Forgets(before) {
 		l.proposeOwn(&command.Forget{Before: before})
 	}
 }

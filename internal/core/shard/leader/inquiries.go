@@ -6,7 +6,7 @@ import (
 )
 
 func (l *leader) answerInquiry(c *call, asked *command.Inquire) {
-	if l.machine.MissedItsSpace(&asked.Request) {
+	if l.machine.Requests.MissedItsSpace(&asked.Request) {
 		c.Answer(command.Outcome{Status: command.None})
 	} else {
 		c.Answer(command.Refuse(wire.ErrDroppedMeanwhile))

@@ -67,7 +67,7 @@ func (h *Host) hasRoomForStock() bool {
 func (h *Host) watchMemory() {
 	claims, records := 0, 0
 	for _, r := range h.memory.replicas {
-		claims, records = claims+r.machine.ClaimedBytes(), records+r.machine.RecordBytes()
+		claims, records = claims+r.machine.ClaimedBytes(), records+r.machine.Requests.RecordBytes()
 	}
 	h.memory.recordBytes, h.memory.takenBytes = records, 0
 	h.memory.claimBytes, h.memory.spaceClaims = claims, nil
@@ -115,7 +115,7 @@ func (h *Host) spillRecords(averageBytes int, age time.Duration) {
 		if l.now() < l.nextSpill {
 			return 0
 		}
-		return l.machine.RecordBytes()
+		return l.machine.Requests.RecordBytes()
 	}
 	l := slices.MaxFunc(h.leaders, func(a, b *leader) int { return cmp.Compare(weight(a), weight(b)) })
 	if weight(l) > averageBytes/2 {
@@ -138,7 +138,7 @@ func (l *leader) spill(age time.Duration) {
 }
 
 func (l *leader) spillParts() uint32 {
-	return uint32(1 + max(l.machine.RecordCount()/spilledRecords, l.machine.RecordBytes()/spilledBytes))
+	return uint32(1 + max(l.machine.Requests.RecordCount()/spilledRecords, l.machine.Requests.RecordBytes()/spilledBytes))
 }
 
 // keepRoomForRecord follows a take of so many bytes, which its record will keep. Large takes can fill

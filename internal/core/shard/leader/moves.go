@@ -84,7 +84,7 @@ func (l *leader) endScouting(c *call) {
 		l.startWalk(c)
 		return
 	}
-	outcome := l.machine.Decided(&s.Take.Request)
+	outcome := l.machine.Requests.Decided(&s.Take.Request)
 	if outcome.Status != command.Done {
 		outcome = command.Outcome{}
 	}
@@ -100,13 +100,13 @@ func (l *leader) answerStep(c *call, outcome *command.Outcome) {
 		finish.Answer.Cursor = wire.Append(nil, &next)
 	}
 	if next.IsDone && s.Take.Ships() {
-		finish.Receipts = slices.Concat(finish.Receipts, l.machine.MovedTo(s.Take.Move.Space))
+		finish.Receipts = slices.Concat(finish.Receipts, l.machine.Moves.MovedTo(s.Take.Move.Space))
 	}
 	l.outbox.AnswerOnReceipts(finish)
 }
 
 func (l *leader) awaitArrivals(c *call) {
-	l.awaitDelivery(c, &command.Outcome{Status: command.Done, Receipts: l.machine.MovedTo(c.Space)}, nil, 0)
+	l.awaitDelivery(c, &command.Outcome{Status: command.Done, Receipts: l.machine.Moves.MovedTo(c.Space)}, nil, 0)
 }
 
 func (l *leader) grantTurn(c *call) { c.Answer(command.Outcome{Status: command.Done}) }

@@ -7,8 +7,8 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// updates is what waits for the pending updates of wide bags (machine/pending.go).
-type updates struct {
+// pendingCalls is what waits for the pending updates of wide bags (machine/pending.go).
+type pendingCalls struct {
 	pendingRoom
 	// requests are the calls whose request is pending. runs wait for messages that are running here.
 	requests []waitingCall
@@ -17,7 +17,7 @@ type updates struct {
 
 // awaitsPending keeps a call that has been applied without an outcome, if its request is pending.
 func (l *leader) awaitsPending(c *call) bool {
-	if r := c.Request(); r == nil || !l.machine.IsPending(r) {
+	if r := c.Request(); r == nil || !l.machine.Updates.IsPending(r) {
 		return false
 	}
 	l.updates.requests = append(l.updates.requests, l.waiting(c))
@@ -30,7 +30,7 @@ func (l *leader) confirmDelivery(c *call, outcome command.Outcome) {
 		c.Answer(command.Outcome{Status: command.Cancelled})
 		return
 	}
-	running := l.machine.RunningFrom(c.Command.(*command.Deliver).From)
+	running := l.machine.Outboxes.RunningFrom(c.Command.(*command.Deliver).From)
 	stored, _ := slices.BinarySearch(running, outcome.Count+1)
 	l.delays.AnswerWrite(&c.Call, &command.Answer{Outcome: outcome, Claims: running[:stored]})
 }
@@ -49,7 +49,7 @@ func (l *leader) releasesRequest(c *call) bool {
 		c.Answer(command.Outcome{Status: command.Cancelled})
 	case l.machine.Dropped(c.Space):
 		c.Answer(command.Refuse(wire.ErrDroppedMeanwhile))
-	case l.machine.IsPending(c.Request()) && (isUpdate || l.machine.IsSent(c.Request())):
+	case l.machine.Updates.IsPending(c.Request()) && (isUpdate || l.machine.Updates.IsSent(c.Request())):
 		return false
 	case l.match.Decided(&c.matching).Status != command.Undecided:
 		c.Answer(l.match.Decided(&c.matching))
@@ -67,7 +67,7 @@ func (l *leader) releasesRequest(c *call) bool {
 func (l *leader) tryApplied(c *call, r result) {
 	answer := command.Answer{Outcome: r.outcome}
 	if r.outcome.Status == command.Done {
-		_, answer.Others = l.machine.LastTry(c.Command.(*command.Try))
+		_, answer.Others = l.machine.Updates.LastTry(c.Command.(*command.Try))
 		c.explainRefusals(answer.Others)
 	}
 	c.Reply(&answer)
@@ -86,7 +86,7 @@ func (l *leader) answersRuns(c *call) bool {
 		return true
 	}
 	asked := c.Command.(*command.AwaitRuns)
-	numbers := l.machine.RunningFrom(asked.From)
+	numbers := l.machine.Outboxes.RunningFrom(asked.From)
 	hasAnyEnded := slices.ContainsFunc(asked.Numbers, func(number uint64) bool {
 		_, isRunning := slices.BinarySearch(numbers, number)
 		return !isRunning

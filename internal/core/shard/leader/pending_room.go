@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/core/shard/machine/updates"
 	"github.com/shardline/shardline/internal/core/threshold"
 )
 
@@ -38,7 +38,7 @@ func (l *leader) waiting(c *call) waitingCall {
 func (l *leader) defersUpdate(c *call) bool {
 	u := &c.Command.(*command.Update).Update
 	switch {
-	case c.pendingWeight > 0 || c.Pick != nil && len(c.Pick.Spans) > 0 || !l.machine.MayPostpone(c.Space, u):
+	case c.pendingWeight > 0 || c.Pick != nil && len(c.Pick.Spans) > 0 || !l.machine.Updates.MayPostpone(c.Space, u):
 		return false
 	case len(l.updates.deferred) == 0 && l.takesPendingRoom(c):
 		return false
@@ -53,13 +53,13 @@ func (l *leader) defersUpdate(c *call) bool {
 // takesPendingRoom always has room for a family's first updates, so that one whose part is down holds up no other.
 func (l *leader) takesPendingRoom(c *call) bool {
 	u, used := &c.Command.(*command.Update).Update, l.updates.loggedBytes
-	if l.machine.HasQueue(c.Space, u) {
-		used += l.machine.PendingBytes()
+	if l.machine.Updates.HasQueue(c.Space, u) {
+		used += l.machine.Updates.PendingBytes()
 	}
 	if used >= pendingBytes {
 		return false
 	}
-	c.pendingWeight = machine.PendingWeight(u)
+	c.pendingWeight = updates.PendingWeight(u)
 	l.updates.loggedBytes += c.pendingWeight
 	return true
 }
@@ -115,11 +115,11 @@ func (l *leader) tellOfLongWaits() {
 // crowdedHomes returns the shards on which a Settle's updates would add to too many pending ones.
 func (l *leader) crowdedHomes(settle *command.Settle) (shards []uint32) {
 	for i := range settle.Messages {
-		if m := &settle.Messages[i]; l.outbox.RunningBytes(m.Shard, m.Space) >= runningBytes && l.machine.HasUpdates(m) {
+		if m := &settle.Messages[i]; l.outbox.RunningBytes(m.Shard, m.Space) >= runningBytes && l.machine.Updates.HasUpdates(m) {
 			shards = append(shards, m.Shard)
 		}
 	}
-	if l.machine.PendingBytes() >= pendingBytes && l.outbox.RunningBytes(l.shard, settle.Space()) > 0 && l.machine.UpdatesWideBag(settle) {
+	if l.machine.Updates.PendingBytes() >= pendingBytes && l.outbox.RunningBytes(l.shard, settle.Space()) > 0 && l.machine.Updates.UpdatesWideBag(settle) {
 		shards = append(shards, l.shard)
 	}
 	return shards

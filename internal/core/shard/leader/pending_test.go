@@ -174,7 +174,7 @@ func TestPendingUpdatesHaveABoundThatHoldsUpNoOthers(t *testing.T) {
 			w.at(0, &command.Enlist{Bag: texts, Shards: []uint32{2}, Order: command.Open})
 			w.put(1, item{"a", 1, 10})
 			most := 0
-			w.host.OnApplied = func(_ uint32, _ uint64, m *machine.Machine) { most = max(most, m.PendingBytes()) }
+			w.host.OnApplied = func(_ uint32, _ uint64, m *machine.Machine) { most = max(most, m.Updates.PendingBytes()) }
 			w.shards[2].frozen = true
 			var answers []*command.Answer
 			for key := range 30 {

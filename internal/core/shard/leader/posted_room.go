@@ -49,17 +49,17 @@ func (l *leader) noteMoved(q *quota, receipts []command.Receipt) {
 				counted = max(counted, p.Position)
 			}
 		}
-		_, receipt.Position = l.machine.Outbox(receipt.Shard)
-		q.post(receipt, l.machine.PostedBytes(receipt.Shard, q.space, counted))
+		_, receipt.Position = l.machine.Outboxes.Positions(receipt.Shard)
+		q.post(receipt, l.machine.Outboxes.PostedBytes(receipt.Shard, q.space, counted))
 	}
 	l.bookIfChanged(q.space)
 }
 
 // inheritPosted counts what was in the outboxes before this leader enforced the quota.
 func (l *leader) inheritPosted(q *quota) {
-	for _, shard := range l.machine.Destinations() {
-		_, posted := l.machine.Outbox(shard)
-		q.post(command.Receipt{Shard: shard, Position: posted}, l.machine.PostedBytes(shard, q.space, 0))
+	for _, shard := range l.machine.Outboxes.Destinations() {
+		_, posted := l.machine.Outboxes.Positions(shard)
+		q.post(command.Receipt{Shard: shard, Position: posted}, l.machine.Outboxes.PostedBytes(shard, q.space, 0))
 	}
 }
 

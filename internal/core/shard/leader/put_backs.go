@@ -5,7 +5,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/core/shard/machine/requests"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -45,8 +45,8 @@ func (l *leader) withdrawAll(calls []*link.Call) {
 }
 
 func (l *leader) findTake(c *call, asked *command.FindTake) {
-	l.store.GetLater(asked.Space, machine.NameKey(asked.Name), func(record []byte) {
-		if tuples := machine.TuplesOfName(record); len(tuples) > 0 && command.SumOfRows(tuples) == asked.Sum {
+	l.store.GetLater(asked.Space, requests.NameKey(asked.Name), func(record []byte) {
+		if tuples := requests.TuplesOfName(record); len(tuples) > 0 && command.SumOfRows(tuples) == asked.Sum {
 			c.Ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}})
 		} else {
 			c.Ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.None}})

@@ -97,25 +97,12 @@ func (l *leader) ownSize(q *quota) int64 {
 	return l.machine.SizeOf(q.space).Bytes + q.logged + q.postedBytes
 }
 
-// growth returns the space to which a call would bring new tuples, or 0. Their size is 0 if it is not known yet.
+// growth is command.GrowthOf, but for the writes that no quota holds back.
 func (c *call) growth() (space uint64, bytes int64) {
-	switch asked := c.Command.(type) {
-	case *command.Out:
-		if !isExemptFromQuota(asked) {
-			return asked.Space, int64(asked.Parcel.RowBytes())
-		}
-	case *command.BeginPut:
-		if asked.Claim == nil || command.IsStateSpace(asked.Space) {
-			return command.OwnSpace(asked.Space), int64(len(asked.Data))
-		}
-	case *command.PutPiece:
-		if !asked.ForJob {
-			return command.OwnSpace(asked.Space), int64(len(asked.Data))
-		}
-	case *command.Ship:
-		return asked.Move.Space, 0
+	if out, ok := c.Command.(*command.Out); ok && isExemptFromQuota(out) {
+		return 0, 0
 	}
-	return 0, 0
+	return command.GrowthOf(c.Command)
 }
 
 // isExemptFromQuota reports whether an Out is a record of a load that has begun.
@@ -157,10 +144,12 @@ func (l *leader) admitsAtOnce(c *call, q *quota, bytes int64) bool {
 // isRepeat reports whether a write has its outcome already, and so needs no room.
 func (l *leader) isRepeat(c *call) bool {
 	isRecorded := c.Kind == command.KindOut || c.Kind == command.KindUpdate && !c.holdsRoomOnly || c.Kind == command.KindShip
-	return isRecorded && l.machine.Verdict(c.Command).Status != command.Undecided
+	return isRecorded && l.machine.Requests.Verdict(c.Command).Status != command.Undecided
 }
 
-func (l *leader) keptBytes(q *quota) int64 { return l.machine.KeptBytes(q.space) + q.keptElsewhere }
+func (l *leader) keptBytes(q *quota) int64 {
+	return l.machine.Requests.KeptBytes(q.space) + q.keptElsewhere
+}
 
 // keepsTooMuch is a bound of its own, since a space that named takes have drained must have room again.
 func (l *leader) keepsTooMuch(q *quota) bool {

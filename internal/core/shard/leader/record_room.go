@@ -57,7 +57,7 @@ func (c *call) recordBytes(answerBytes int) int {
 func (l *leader) admitsUpdate(c *call, answerBytes int) bool {
 	lent, isOut := &l.host.lent, l.term.OutOfRoom(l.shard)
 	if !c.IsNamed() {
-		return !isOut || answerBytes <= l.machine.AnswerBytes(c.Request())+smallAnswerBytes
+		return !isOut || answerBytes <= l.machine.Requests.AnswerBytes(c.Request())+smallAnswerBytes
 	}
 	if isOut || lent.updateBytes >= kernel.MostLentBytes {
 		return false

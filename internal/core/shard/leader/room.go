@@ -33,7 +33,7 @@ func (l *leader) withholdOut(c *call, asked *command.Out) {
 }
 
 func (l *leader) withholdUpdate(c *call, asked *command.Update) {
-	if grows, answerBytes := l.machine.UpdateGrows(c.Space, &asked.Update, &c.Decision); grows || !l.admitsUpdate(c, answerBytes) {
+	if grows, answerBytes := l.machine.Updates.UpdateGrows(c.Space, &asked.Update, &c.Decision); grows || !l.admitsUpdate(c, answerBytes) {
 		l.refuseForRoom(c)
 	}
 }

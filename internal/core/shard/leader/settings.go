@@ -57,12 +57,12 @@ func (s *settings) areOldFor(space uint64) bool {
 
 func (l *leader) lacksSettingsFor(c *call) bool {
 	s := &l.settings
-	switch c.Kind {
-	case command.KindOut, command.KindUpdate, command.KindTry, command.KindBeginPut, command.KindPutPiece, command.KindReserveJob:
+	switch {
+	case c.Kind.NeedsSettings():
 		return s.areOldFor(command.OwnSpace(c.Space))
-	case command.KindDrop:
+	case c.Kind == command.KindDrop:
 		return l.host.AllowsDrop != nil && !l.host.AllowsDrop(c.Command.(*command.Drop).Space)
-	case command.KindShip:
+	case c.Kind == command.KindShip:
 		target, _ := c.growth()
 		return s.areOldFor(target)
 	default:

@@ -21,7 +21,7 @@ func (l *leader) serveNoteStage(c *call, asked *command.NoteStage) {
 
 func (l *leader) answerStage(c *call) {
 	pattern := tuple.MustParsePattern(c.Pattern)
-	facts := command.StageFacts{After: l.machine.Stages().Earlier(c.Space, pattern), HasShrunk: l.machine.HasShrunk(c.Space, pattern)}
+	facts := command.StageFacts{After: l.machine.Stages().Earlier(c.Space, pattern), HasShrunk: l.machine.Spans.HasShrunk(c.Space, pattern)}
 	c.Reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Past: l.machine.Past(c.Space, pattern), Body: wire.Append(nil, &facts)})
 }
 

@@ -63,7 +63,7 @@ func (l *leader) serveStandby(c *call, standby *command.Standby) {
 
 // appendNextJobs appends the claims that an earlier copy of a Settle's request has made.
 func (l *leader) appendNextJobs(claims []uint64, r *command.Request) []uint64 {
-	if earlier := l.machine.Decided(r); earlier.Secret != 0 {
+	if earlier := l.machine.Requests.Decided(r); earlier.Secret != 0 {
 		for n := range earlier.Count {
 			claims = append(claims, earlier.Secret+n)
 		}

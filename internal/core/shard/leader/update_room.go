@@ -8,7 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
-	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/core/shard/machine/updates"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -49,7 +49,7 @@ func (l *leader) awaitsRoom(c *call) bool {
 }
 
 func (l *leader) updateAwaitsRoom(c *call, u wire.Update, q *quota) bool {
-	if l.machine.MayPostpone(c.Space, &u) {
+	if l.machine.Updates.MayPostpone(c.Space, &u) {
 		u.Initial = nil
 	}
 	if bytes := l.growthOf(c, &u); bytes == 0 || l.admitsAtOnce(c, q, bytes) {
@@ -60,7 +60,7 @@ func (l *leader) updateAwaitsRoom(c *call, u wire.Update, q *quota) bool {
 }
 
 func (l *leader) growthOf(c *call, u *wire.Update) int64 {
-	if grows, _ := l.machine.UpdateGrows(c.Space, u, &c.Decision); grows {
+	if grows, _ := l.machine.Updates.UpdateGrows(c.Space, u, &c.Decision); grows {
 		return command.MostGrowth(u)
 	}
 	return 0
@@ -101,9 +101,9 @@ func (f *creators) Ask(sought command.Sought) (creator *command.Request, hasRoom
 	if q == nil {
 		return nil, true
 	}
-	queue := l.machine.Pending(f.bag)
-	at := slices.IndexFunc(queue, func(p *machine.Pending) bool { return p.Sought == sought && len(p.Update.Initial) > 0 })
-	if at < 0 || queue[at].Request == nil || l.machine.Decided(queue[at].Request).Status != command.Undecided {
+	queue := l.machine.Updates.Pending(f.bag)
+	at := slices.IndexFunc(queue, func(p *updates.Pending) bool { return p.Sought == sought && len(p.Update.Initial) > 0 })
+	if at < 0 || queue[at].Request == nil || l.machine.Requests.Decided(queue[at].Request).Status != command.Undecided {
 		return nil, true
 	}
 	p := queue[at]
@@ -129,7 +129,7 @@ func (f *creators) Spend(resolve *kernel.Call, request *command.Request) {
 func (f *creators) ReleaseEnded() {
 	l := f.leader
 	maps.DeleteFunc(f.calls, func(_ *command.Request, c *call) bool {
-		if c.Withdrawn = l.quotas.bySpace[c.Space] == nil || !l.machine.IsPending(c.Request()) || c.refusal != ""; c.Withdrawn {
+		if c.Withdrawn = l.quotas.bySpace[c.Space] == nil || !l.machine.Updates.IsPending(c.Request()) || c.refusal != ""; c.Withdrawn {
 			c.returnRoom()
 		}
 		return c.Withdrawn

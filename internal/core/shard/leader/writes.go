@@ -7,7 +7,7 @@ import (
 )
 
 func (l *leader) serveOut(c *call, asked *command.Out) {
-	if !l.machine.Accepts(asked) { // The tuples need not be logged for that.
+	if !l.machine.Spans.Accepts(asked) { // The tuples need not be logged for that.
 		l.match.ProposeEnding(&c.matching, command.Missed)
 		return
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/machine/base"
+	"github.com/shardline/shardline/internal/core/shard/machine/requests"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -14,11 +15,10 @@ import (
 // and the checkpoint encodes them later. So a slot record that has been through a Save never changes:
 // a new one takes its place.
 
-// changes is what has happened to the slots, claims and messages since the last Save.
+// changes is what has happened to the claims and messages since the last Save.
 type changes struct {
-	// slots are the new records, among them those that have been forgotten again.
-	slots []*slotRecord
-	ended endedRecords
+	// endedClaims have a stored record that no longer holds.
+	endedClaims []uint64
 	// savedClaims is how many claims were in force at the last Save.
 	savedClaims int
 
@@ -34,7 +34,7 @@ type batch struct {
 	// whole says that the batch is the entire state, and not just what has changed.
 	whole    bool
 	ended    endedRecords
-	slots    []*slotRecord
+	slots    []*requests.Record
 	claims   []capturedClaim
 	messages []base.NumberedMessage
 }
@@ -56,37 +56,13 @@ func (c capturedClaim) noteOrZero() wire.Note {
 	return *c.note
 }
 
-func (r *slotRecord) weight() int { return base.RecordOverhead + len(r.Outcome.Tuples) }
-func (c *Claim) weight() int      { return base.RecordOverhead + len(c.Tuple) }
-
-// newSlotRecord returns an unsaved record for a slot, in the place of saved, which may be nil.
-func (m *Machine) newSlotRecord(id slotID, saved *slotRecord) *slotRecord {
-	record := &slotRecord{Client: id.client, Slot: id.slot, unsaved: true}
-	if saved != nil {
-		record.Stamp = saved.Stamp
-		m.changes.obsoleteBytes += saved.weight()
-	}
-	m.slots.put(id, record)
-	m.changes.slots = append(m.changes.slots, record)
-	return record
-}
-
-func (m *Machine) removeSlotRecord(record *slotRecord) {
-	m.slots.delete(record.id())
-	m.changes.ended.Slots = append(m.changes.ended.Slots, record.id())
-	m.dropAnswer(record)
-	if record.unsaved {
-		record.unsaved, record.Outcome.Tuples = false, nil
-	} else {
-		m.changes.obsoleteBytes += record.weight()
-	}
-}
+func (c *Claim) weight() int { return base.RecordOverhead + len(c.Tuple) }
 
 // unsave makes the stored record of a claim obsolete, because the claim has ended or changed.
 func (m *Machine) unsave(claim *Claim) {
 	if claim.saved {
 		claim.saved = false
-		m.changes.ended.Claims = append(m.changes.ended.Claims, claim.Secret())
+		m.changes.endedClaims = append(m.changes.endedClaims, claim.Secret())
 		m.changes.obsoleteBytes += claim.weight()
 	}
 }
@@ -103,6 +79,7 @@ func (m *Machine) noteMessageDropped(message base.NumberedMessage) {
 // that is the whole state, which bounds both their size and the bytes written for each change.
 func (m *Machine) saveChanges() {
 	c := &m.changes
+	c.obsoleteBytes += m.Requests.TakeObsoleteBytes()
 	packing := m.Version() >= wire.Version2
 	b := m.collectBatch(packing && (c.singles || 2*c.obsoleteBytes > c.packs.weight))
 	if b.whole || !packing {
@@ -117,22 +94,17 @@ func (m *Machine) saveChanges() {
 	default:
 		m.store.PutLater(base.NoSpace, func(put base.PutFunc) { packs.write(b, put) })
 	}
-	c.singles, c.ended, c.slots = !packing, endedRecords{}, nil
+	c.singles, c.endedClaims = !packing, nil
 }
 
 func (m *Machine) collectBatch(whole bool) *batch {
 	c := &m.changes
-	b := &batch{whole: whole, ended: c.ended}
-	b.slots = slices.DeleteFunc(c.slots, func(record *slotRecord) bool { return !record.unsaved })
-	for _, record := range b.slots {
-		m.joinHaul(record)
-		record.unsaved = false
-	}
+	b := &batch{whole: whole, ended: endedRecords{Claims: c.endedClaims}}
+	b.slots, b.ended.Slots = m.Requests.CollectSlots(whole)
 	if whole {
-		b.slots = slices.AppendSeq(make([]*slotRecord, 0, m.slots.count), m.slots.values())
 		b.claims = make([]capturedClaim, 0, m.claims.count)
 	} else {
-		b.claims = make([]capturedClaim, 0, max(m.claims.count-c.savedClaims+len(c.ended.Claims), 0))
+		b.claims = make([]capturedClaim, 0, max(m.claims.count-c.savedClaims+len(c.endedClaims), 0))
 	}
 	c.savedClaims = m.claims.count
 	for claim := range m.claims.values() {
@@ -149,7 +121,7 @@ func (m *Machine) collectBatch(whole bool) *batch {
 
 // sort makes the stored bytes independent of the order of hash tables, so that a simulation repeats. The claims are in order already.
 func (b *batch) sort() {
-	slices.SortFunc(b.slots, func(x, y *slotRecord) int {
+	slices.SortFunc(b.slots, func(x, y *requests.Record) int {
 		return cmp.Or(cmp.Compare(x.Client, y.Client), cmp.Compare(x.Slot, y.Slot))
 	})
 	slices.SortFunc(b.messages, func(x, y base.NumberedMessage) int {

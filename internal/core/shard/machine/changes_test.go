@@ -17,6 +17,7 @@ import (
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/machine/base"
+	"github.com/shardline/shardline/internal/core/shard/machine/requests"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -102,7 +103,8 @@ func (r *savingRig) claim(client, count uint64, size int) {
 	r.Stamp = r.serial
 	r.addClaims(r.BagOf(1, wire.Waiting, outcome.Tuples), 0, &wire.Lease{Shared: true, Tries: 100}, &outcome)
 	request := &command.Request{Client: client, Seq: r.serial, Space: 1, Stamp: r.serial}
-	r.recordSlot(request, r.slots.get(slotOf(request)), &outcome)
+	_, record := r.Requests.Lookup(request)
+	r.Requests.Keep(request, record, &outcome)
 }
 
 func (r *savingRig) postTo(job []byte, shards ...uint32) {
@@ -118,7 +120,7 @@ func (r *savingRig) change(random *rand.Rand) {
 	}
 	switch choice, shard := random.IntN(100), random.Uint32N(3); {
 	case choice < 1:
-		r.forget(r.serial - random.Uint64N(r.serial+1)/4)
+		r.Requests.Forget(r.serial - random.Uint64N(r.serial+1)/4)
 	case choice < 10:
 		delivered, posted := r.Outboxes.Positions(shard)
 		r.Outboxes.Trim(shard, delivered+random.Uint64N(posted-delivered+1))
@@ -142,7 +144,7 @@ func (r *savingRig) change(random *rand.Rand) {
 
 // state describes every slot, claim and message.
 func (r *savingRig) state() (lines []string) {
-	for record := range r.slots.values() {
+	for record := range r.Requests.AllSlots() {
 		lines = append(lines, string(wire.Append(nil, record)))
 	}
 	for claim := range r.Claims() {
@@ -200,7 +202,7 @@ func TestARestartFindsTheStateAsItWasAtTheLastCheckpoint(t *testing.T) {
 func (r *savingRig) requireLayout() {
 	absent := []string{packPrefix}
 	if r.Version() >= wire.Version2 {
-		absent = []string{slotPrefix, claimPrefix, messagePrefix}
+		absent = []string{requests.SlotPrefix, claimPrefix, messagePrefix}
 	}
 	for _, prefix := range absent {
 		sizes, _ := r.stored(prefix)
@@ -226,7 +228,7 @@ func TestACheckpointAddsOnlyWhatChangedUntilHalfIsObsolete(t *testing.T) {
 	for _, claim := range slices.Collect(r.Claims()) {
 		r.removeClaim(claim)
 	}
-	r.forget(r.serial)
+	r.Requests.Forget(r.serial)
 	r.checkpoint()
 	after, total = r.stored(packPrefix)
 	require.Less(t, total, 3000, slices.Collect(maps.Keys(after)))

@@ -24,7 +24,7 @@ func (m *Machine) ClaimsFrom(first, count uint64) iter.Seq[*Claim] {
 	return func(yield func(*Claim) bool) {
 		for i := uint64(0); i < count; i++ {
 			secret := first + i
-			if m.claims.runs.get(secret>>runBits) == nil {
+			if m.claims.runs.Get(secret>>runBits) == nil {
 				i += ^secret % (1 << runBits) // the rest of that run has ended too
 			} else if claim := m.claims.get(secret); claim != nil && !yield(claim) {
 				return

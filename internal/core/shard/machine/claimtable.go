@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -116,7 +117,7 @@ const runBytes, claimBytes, inForceBytes, noteBytes, savedBytes, claimedBagBytes
 func ClaimMemory(count, bytes int) int { return runBytes + count*(claimBytes+inForceBytes) + bytes }
 
 type claimTable struct {
-	runs table[uint64, claimRun]
+	runs base.Table[uint64, claimRun]
 	bags map[store.BagKey]*claimedBag
 	claimTotal
 	// spaces has each space that has had a claim, until it is dropped.
@@ -132,7 +133,7 @@ type claimTable struct {
 }
 
 func newClaimTable() claimTable {
-	return claimTable{runs: newTable[uint64, claimRun](scramble), bags: map[store.BagKey]*claimedBag{}, spaces: map[uint64]*claimTotal{}}
+	return claimTable{runs: base.NewTable[uint64, claimRun](base.Scramble), bags: map[store.BagKey]*claimedBag{}, spaces: map[uint64]*claimTotal{}}
 }
 
 // get returns a claim in force, or nil.
@@ -140,7 +141,7 @@ func (t *claimTable) get(secret uint64) *Claim {
 	if claim := t.recentRun.claim(secret); claim != nil {
 		return claim
 	}
-	for run := t.runs.get(secret >> runBits); run != nil; run = run.next {
+	for run := t.runs.Get(secret >> runBits); run != nil; run = run.next {
 		if claim := run.claim(secret); claim != nil {
 			t.recentRun = run
 			return claim
@@ -201,8 +202,8 @@ func (t *claimTable) add(first uint64, origin claimOrigin, key store.BagKey, lea
 			}
 		}
 		t.tally(bag, 0, run.memory)
-		run.next, bag.runs = t.runs.get(first>>runBits), append(bag.runs, run)
-		t.runs.put(first>>runBits, run)
+		run.next, bag.runs = t.runs.Get(first>>runBits), append(bag.runs, run)
+		t.runs.Put(first>>runBits, run)
 		t.pushNewest(run)
 		first += uint64(size)
 	}
@@ -273,16 +274,16 @@ func (t *claimTable) remove(claim *Claim) {
 
 func (t *claimTable) unlink(run *claimRun) {
 	key := run.first >> runBits
-	switch before := t.runs.get(key); {
+	switch before := t.runs.Get(key); {
 	case before != run:
 		for before.next != run {
 			before = before.next
 		}
 		before.next = run.next
 	case run.next != nil:
-		t.runs.put(key, run.next)
+		t.runs.Put(key, run.next)
 	default:
-		t.runs.delete(key)
+		t.runs.Delete(key)
 	}
 }
 

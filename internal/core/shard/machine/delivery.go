@@ -25,7 +25,7 @@ func (m *Machine) deliver(c *command.Deliver) uint64 {
 	for i := range c.Messages {
 		if c.First+uint64(i) != received+1 {
 			if moves.Overtakes(&c.Messages[i], c.First+uint64(i), received) {
-				m.Mover.HearAnnouncement(c.From, &c.Messages[i])
+				m.Moves.HearAnnouncement(c.From, &c.Messages[i])
 			}
 			continue
 		}
@@ -42,7 +42,7 @@ func (m *Machine) deliver(c *command.Deliver) uint64 {
 			m.Groups.DropArrival(message)
 			m.dropLuggage(message)
 		case message.IsAnnouncement():
-			m.Mover.HearAnnouncement(c.From, message)
+			m.Moves.HearAnnouncement(c.From, message)
 		default:
 			m.Updates.SetOrigin(base.MessageID{From: c.From, Number: received})
 			m.storeMessage(message.Space, message)

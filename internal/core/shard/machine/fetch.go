@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/machine/base"
+	"github.com/shardline/shardline/internal/core/shard/machine/requests"
 	"github.com/shardline/shardline/internal/core/shard/machine/updates"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -40,16 +41,16 @@ func (m *Machine) Fetch(entries [][]byte, ready func()) bool {
 func (m *Machine) addNeeds(needs *store.Needs, logged *command.Logged) {
 	needName := func(r *command.Request) {
 		if r != nil && r.Name != "" {
-			needs.Record(r.Space, namePrefix+r.Name)
+			needs.Record(r.Space, requests.NamePrefix+r.Name)
 		}
 	}
 	var picked store.BagKey
 	switch c := logged.Command.(type) {
 	case *command.Advance:
-		needs.Record(c.Space, homePrefix+c.Name)
+		needs.Record(c.Space, requests.HomePrefix+c.Name)
 		return
 	case *command.Redirect:
-		needs.Record(c.Space, homePrefix+c.Name)
+		needs.Record(c.Space, requests.HomePrefix+c.Name)
 	case *command.Try:
 		needs.Record(c.Space, updates.TryKey(c))
 	case *command.Trim:

@@ -25,17 +25,17 @@ func init() {
 		command.KindKeep:      recorded(func(m, *command.Keep, *command.Pick) command.Outcome { return command.Outcome{} }),
 		command.KindClaimCopy: recorded(m.claimCopy),
 
-		command.KindAdvance: answered(m.advance),
-		command.KindUndo:    answered(func(m m, c *command.Undo, _ *command.Decision) command.Outcome { return m.undo(c) }),
+		command.KindAdvance: answered(func(m m, c *command.Advance, d *command.Decision) command.Outcome { return m.Requests.Advance(c, d) }),
+		command.KindUndo:    answered(func(m m, c *command.Undo, _ *command.Decision) command.Outcome { return m.Requests.Undo(c) }),
 		command.KindAcknowledge: answered(func(m m, c *command.Acknowledge, _ *command.Decision) command.Outcome {
-			return m.acknowledge(&c.Request)
+			return m.Requests.Acknowledge(&c.Request)
 		}),
 		command.KindDeliver: answered(func(m m, c *command.Deliver, _ *command.Decision) command.Outcome {
 			return command.Outcome{Status: command.Done, Count: m.deliver(c)}
 		}),
 
 		command.KindDelivered: plain(func(m m, c *command.Delivered) { m.Outboxes.Trim(c.To, c.Through) }),
-		command.KindAbandon:   plain(func(m m, c *command.Abandon) { m.Mover.Abandon(c) }),
+		command.KindAbandon:   plain(func(m m, c *command.Abandon) { m.Moves.Abandon(c) }),
 		command.KindExpire:    plain(func(m m, c *command.Expire) { m.expire(c.Charged, c.Orphans) }),
 		command.KindElapse:    plain(m.elapse),
 		command.KindAssign:    plain(m.assign),
@@ -43,8 +43,8 @@ func init() {
 		command.KindMark:      plain(func(m m, c *command.Mark) { m.Probes.AddMark(c) }),
 		command.KindOpenView:  plain(func(m m, c *command.OpenView) { m.OpenView(c.Name, true) }),
 		command.KindDropView:  plain(func(m m, c *command.DropView) { m.Views.Drop(c.Name) }),
-		command.KindSpill:     plain(m.spill),
-		command.KindForget:    plain(func(m m, c *command.Forget) { m.forget(c.Before) }),
+		command.KindSpill:     plain(func(m m, c *command.Spill) { m.Requests.Spill(c) }),
+		command.KindForget:    plain(func(m m, c *command.Forget) { m.Requests.Forget(c.Before) }),
 		command.KindDrop:      plain(func(m m, c *command.Drop) { m.drop(c.Space) }),
 		command.KindIndex:     plain(func(m m, c *command.Index) { m.store.WantIndex(m.Bag(c.Space, c.Area, c.Signature), c.Fields) }),
 		command.KindVersion:   plain(m.reachVersion),
@@ -68,7 +68,7 @@ func init() {
 		command.KindObey:      plain(func(m m, c *command.Obey) { m.Spans.Obey(c) }),
 		command.KindClosePart: plain(func(m m, c *command.ClosePart) { m.Spans.ClosePart(c) }),
 		command.KindRespan:    plain(func(m m, c *command.Respan) { m.Spans.Respan(c) }),
-		command.KindRedirect:  answered(m.redirect),
+		command.KindRedirect:  answered(func(m m, c *command.Redirect, d *command.Decision) command.Outcome { return m.Requests.Redirect(c, d) }),
 
 		command.KindSetCap:    plain(func(m m, c *command.SetCap) { m.Caps.Set(c) }),
 		command.KindBarClaims: answered(func(m m, c *command.BarClaims, d *command.Decision) command.Outcome { return m.Caps.BarClaims(c, d) }),

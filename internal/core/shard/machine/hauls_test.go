@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/requests"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -20,10 +21,10 @@ func TestALargeTakeIsRecordedWhateverBecomesOfItsBlocks(t *testing.T) {
 		request command.Request
 		tuples  []byte
 	}
-	latest, mostUnjoinedSeen := make([]answered, 2*mostUnjoined), 0
+	latest, mostUnjoinedSeen := make([]answered, 2*requests.MostUnjoined), 0
 	check := func(past answered) {
 		if past.tuples != nil {
-			require.True(t, bytes.Equal(past.tuples, r.Decided(&past.request).Tuples))
+			require.True(t, bytes.Equal(past.tuples, r.Requests.Decided(&past.request).Tuples))
 		}
 	}
 	for step := range uint64(250) {
@@ -31,14 +32,14 @@ func TestALargeTakeIsRecordedWhateverBecomesOfItsBlocks(t *testing.T) {
 		slot := random.IntN(len(latest))
 		switch choice := random.IntN(100); {
 		case choice == 0:
-			r.spill(&command.Spill{Before: r.Stamp, Parts: 2})
+			r.Requests.Spill(&command.Spill{Before: r.Stamp, Parts: 2})
 		case choice == 1:
 			r.checkpoint()
 			r.restart()
 		case choice < 10:
 			check(latest[slot])
 		case choice < 20:
-			r.acknowledge(&latest[slot].request)
+			r.Requests.Acknowledge(&latest[slot].request)
 			latest[slot] = answered{}
 		default:
 			count := 200 + random.IntN(100)
@@ -70,13 +71,13 @@ func TestALargeTakeIsRecordedWhateverBecomesOfItsBlocks(t *testing.T) {
 				r.Apply(command.AppendLogged(BeginEntry(nil, r.Stamp), &logged, nil))
 			}
 		}
-		mostUnjoinedSeen = max(mostUnjoinedSeen, r.hauls.unjoined)
+		mostUnjoinedSeen = max(mostUnjoinedSeen, r.Requests.Unjoined())
 	}
-	require.Equal(t, mostUnjoined, mostUnjoinedSeen)
+	require.Equal(t, requests.MostUnjoined, mostUnjoinedSeen)
 	for _, past := range latest {
 		check(past)
 	}
-	r.forget(math.MaxUint64)
-	require.Zero(t, r.RecordBytes())
-	require.Zero(t, r.hauls.unjoined)
+	r.Requests.Forget(math.MaxUint64)
+	require.Zero(t, r.Requests.RecordBytes())
+	require.Zero(t, r.Requests.Unjoined())
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/machine/previews"
 	"github.com/shardline/shardline/internal/core/shard/machine/probes"
 	"github.com/shardline/shardline/internal/core/shard/machine/replacements"
+	"github.com/shardline/shardline/internal/core/shard/machine/requests"
 	"github.com/shardline/shardline/internal/core/shard/machine/returned"
 	"github.com/shardline/shardline/internal/core/shard/machine/spans"
 	"github.com/shardline/shardline/internal/core/shard/machine/tallies"
@@ -37,7 +38,6 @@ import (
 // Machine is one replica of one shard.
 type Machine struct {
 	base.Common
-	formerHooks
 	shard uint32
 	store *store.Shard
 
@@ -60,26 +60,25 @@ type Machine struct {
 	Views *scanview.Set
 
 	// These are the features, each of which owns its state. Their owner may read them, but only commands change them.
-	Caps     caps.State
-	Delays   delays.State
-	Groups   groups.State
-	Mover    moves.State
-	Outboxes outbox.State
-	Previews previews.State
-	Probes   probes.State
-	Replaced replacements.State
-	Returned returned.State
-	Spans    spans.State
-	Tallies  tallies.State
-	Tenures  tenures.State
-	Updates  updates.State
+	Caps         caps.State
+	Delays       delays.State
+	Groups       groups.State
+	Moves        moves.State
+	Outboxes     outbox.State
+	Previews     previews.State
+	Probes       probes.State
+	Requests     requests.State
+	Replacements replacements.State
+	Returned     returned.State
+	Spans        spans.State
+	Tallies      tallies.State
+	Tenures      tenures.State
+	Updates      updates.State
 
 	ledger    ledger
-	slots     table[slotID, slotRecord]
 	claims    claimTable
 	changes   changes
 	notes     noteIndex
-	hauls     hauls
 	takenBack takenBack
 	outrun    takenBack
 	copies    *secondcopy.Table
@@ -88,9 +87,6 @@ type Machine struct {
 	pieces    pieces
 	saves     *saves.Book
 	lengths   map[store.BagKey]*jobLengths
-
-	// answerBytes is the size of the tuples in slots.
-	answerBytes int
 
 	// expected is what Prefetch is to read, and prefetched keeps those reads from being optimized away.
 	expected   expected
@@ -109,13 +105,11 @@ func Open(shard uint32, s *store.Shard) *Machine {
 		store:   s,
 		Common:  base.New(shard, s),
 		Decoder: new(command.Decoder),
-		slots:   newTable[slotID, slotRecord](slotID.hash),
 		claims:  newClaimTable(),
 		lengths: map[store.BagKey]*jobLengths{},
 	}
 	m.Views = scanview.Load(s, m.CopyMatch)
 	m.wire()
-	m.wireFormerHooks()
 	m.saves = saves.Open(s, valuesOfSaves{m})
 	m.load()
 	return m
@@ -127,12 +121,12 @@ func BeginEntry(dst []byte, stamp uint64) []byte { return msgp.AppendUint64(dst,
 // Apply runs the commands of one log entry in order.
 func (m *Machine) Apply(entry []byte) {
 	var c command.Logged
-	m.hauls.unanswered = true
+	m.Requests.SetUnanswered(true)
 	for rest := m.Enter(entry); len(rest) > 0 && !m.Failed(); {
 		rest = m.decodeOver(&c, rest)
 		m.Execute(&c)
 	}
-	m.hauls.unanswered = false
+	m.Requests.SetUnanswered(false)
 }
 
 // Failed reports that the store has failed. The last command's outcome may then be false, and no other may run.
@@ -202,6 +196,25 @@ func (m *Machine) endCommand(finished []*Claim, messages []command.Receipt) {
 	if m.saves.HasTravels() {
 		m.endSaves(finished)
 	}
+}
+
+// runOnce runs a request unless it has an outcome, and records the new one.
+func (m *Machine) runOnce(logged *command.Logged) command.Outcome {
+	c := command.RequestOf(logged.Command)
+	outcome, record := m.Requests.LookupCommand(logged.Command, c)
+	if outcome.Status != command.Undecided {
+		return outcome
+	}
+	if m.Updates.IsPending(c) {
+		return m.Updates.RunBesidePending(logged, func() command.Outcome { return m.runAndRecord(logged, c, record) })
+	}
+	return m.runAndRecord(logged, c, record)
+}
+
+func (m *Machine) runAndRecord(logged *command.Logged, c *command.Request, slot *requests.Record) command.Outcome {
+	outcome := m.run(logged)
+	m.Requests.KeepOutcome(logged.Command, c, slot, &outcome)
+	return outcome
 }
 
 // run carries out a request that has no recorded outcome.
@@ -300,17 +313,16 @@ func (m *Machine) drop(space uint64) {
 	m.saves.DropSpace(space)
 	m.dropPuts(space)
 	m.dropClaims(space)
-	m.dropAnswers(space)
+	m.Requests.DropSpace(space)
 	m.Tallies.DropSpace(space)
 	m.stages.DropSpace(space)
 	delete(m.ledger.pauses, space)
-	delete(m.ledger.kept, space)
 	m.Groups.DropSpace(space)
 	m.dropNotes(space)
 	m.DropPriorities(space)
 	m.Delays.DropSpace(space)
-	m.Mover.DropSpace(space)
-	m.Replaced.DropSpace(space)
+	m.Moves.DropSpace(space)
+	m.Replacements.DropSpace(space)
 	m.Spans.DropSpace(space)
 	m.Updates.DropSpace(space)
 	m.Caps.DropSpace(space)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/requests"
 	"github.com/shardline/shardline/internal/core/shard/stages"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -50,7 +51,7 @@ func (m *Machine) claimNext(s *settling) {
 			m.deal(&haul, r.Client, count, copies, outcome)
 			m.amendRecord(r, s.runs[i].record, outcome)
 		case !s.runs[i].ran && outcome.Status == command.Done:
-			*outcome = m.Decided(r) // it may be a copy of a request that has just been dealt its jobs
+			*outcome = m.Requests.Decided(r) // it may be a copy of a request that has just been dealt its jobs
 		}
 	}
 }
@@ -81,8 +82,8 @@ func (m *Machine) deal(haul *command.Outcome, client, count uint64, copies bool,
 
 // amendRecord replaces the outcome that this Settle has recorded for a request, unless a later
 // request of the same slot has done so.
-func (m *Machine) amendRecord(r *command.Request, slot *slotRecord, outcome *command.Outcome) {
+func (m *Machine) amendRecord(r *command.Request, slot *requests.Record, outcome *command.Outcome) {
 	if slot == nil || slot.Seq == r.Seq {
-		m.record(r, slot, outcome)
+		m.Requests.Keep(r, slot, outcome)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/shardline/shardline/internal/core/shard/machine/base"
+	"github.com/shardline/shardline/internal/core/shard/machine/requests"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -18,7 +19,7 @@ import (
 // A pack is entries laid end to end. An entry is one byte for its kind, and a MessagePack value.
 const (
 	endedEntry   = 1 // endedRecords
-	slotEntry    = 2 // a slotRecord, which replaces any earlier one of its slot
+	slotEntry    = 2 // a Record, which replaces any earlier one of its slot
 	claimEntry   = 3 // a claimRecord, for one claim or several
 	jobsEntry    = 4 // the jobs of some later messages, as bytes
 	messageEntry = 5 // a packedMessage
@@ -51,7 +52,7 @@ func (p *packs) write(b *batch, put base.PutFunc) {
 		w.add(endedEntry, &b.ended, 0)
 	}
 	for _, record := range b.slots {
-		w.add(slotEntry, record, record.weight())
+		w.add(slotEntry, record, record.Weight())
 	}
 	w.addClaims(b.claims)
 	w.addMessages(b.messages)
@@ -140,18 +141,17 @@ func (r *packReader) loadEntry() (weight int) {
 		var ended endedRecords
 		r.decode(&ended)
 		for _, id := range ended.Slots {
-			r.unloadSlot(id)
+			r.Requests.UnloadSlot(id)
 		}
 		for _, secret := range ended.Claims {
 			r.unloadClaim(secret)
 		}
 		return 0
 	case slotEntry:
-		record := &slotRecord{}
+		record := &requests.Record{}
 		r.decode(record)
-		r.unloadSlot(record.id())
-		r.slots.put(record.id(), record)
-		return record.weight()
+		r.Requests.LoadSlot(record)
+		return record.Weight()
 	case claimEntry:
 		var record claimRecord
 		r.decode(&record)
@@ -172,13 +172,6 @@ func (r *packReader) decode(entry msgp.Unmarshaler) {
 	rest, err := entry.UnmarshalMsg(r.rest)
 	base.MustDecode(err)
 	r.rest = rest
-}
-
-func (r *packReader) unloadSlot(id slotID) {
-	if record := r.slots.get(id); record != nil {
-		r.slots.delete(id)
-		r.changes.obsoleteBytes += record.weight()
-	}
 }
 
 func (r *packReader) unloadClaim(secret uint64) {

@@ -12,16 +12,13 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// These are the kernel's record keys. Names, homes and notes belong to their space and go when it is dropped.
+// These are the kernel's record keys. Notes belong to their space and go when it is dropped.
 // Features have keys of their own, and docs/internals/formats.md lists them all.
 const (
 	ledgerKey         = "L"
-	slotPrefix        = "s"
 	claimPrefix       = "c"
 	messagePrefix     = "p"
 	packPrefix        = "w"
-	namePrefix        = "n"
-	homePrefix        = "h"
 	notePrefix        = "f"
 	sharedNotesPrefix = "gn"
 
@@ -32,9 +29,8 @@ const (
 	notedPrefix, prioritiesPrefix, untriedPrefix = "Bn", "Bp", "Bg"
 )
 
-// ledger is the kernel's state that is always in memory, other than slots and claims.
+// ledger is the kernel's state that is always in memory, other than claims.
 type ledger struct {
-	floor      uint64
 	clock      uint64
 	spareClock uint32
 	// claimingPatterns stands still from version 6 on. See stages.go.
@@ -43,12 +39,8 @@ type ledger struct {
 	noted base.Buckets
 	// untried counts those whose note only names a group.
 	untried base.Buckets
-	// spilled are the generations of slot records in the store, oldest first.
-	spilled []generation
 	// pauses are by space.
 	pauses map[uint64]command.Pause
-	// kept has each space's KeptBytes.
-	kept map[uint64]uint64
 	// bookings are by shard.
 	bookings map[uint32]command.Booking
 	// valuesMended is the last Base of a MendValues.
@@ -64,8 +56,6 @@ func (m *Machine) Save() {
 	m.saveStages()
 	record := ledgerRecord{
 		Version:          m.Version(),
-		Floor:            m.ledger.floor,
-		Spilled:          slices.Clone(m.ledger.spilled),
 		ClaimingPatterns: slices.Clone(m.ledger.claimingPatterns),
 		ValuesMended:     m.ledger.valuesMended,
 		SpareClock:       m.ledger.spareClock,
@@ -74,7 +64,7 @@ func (m *Machine) Save() {
 		record.Clock = m.ledger.clock
 	}
 	record.Usage, record.Pauses = m.usageRecords(), m.Pauses()
-	record.Bookings, record.Kept = m.Bookings(), m.keptCounters()
+	record.Bookings = m.Bookings()
 	record.ClaimUsages = m.claimUsages()
 	m.saveFeatures(&record)
 	dropped, received := maps.Clone(m.DroppedSpaces), m.Outboxes.CopyReceived()
@@ -98,13 +88,14 @@ func (m *Machine) saveFeatures(r *ledgerRecord) {
 	r.Pending, r.Conversions, r.LastPending = m.Updates.Save()
 	g := m.Groups.Save()
 	r.Reports, r.Early, r.Taken, r.Marked, r.Recount = g.Reports, g.Early, g.Taken, g.Marked, g.Recount
+	r.Floor, r.Spilled, r.Kept = m.Requests.Save()
 	r.Untallied = m.Tallies.UntalliedSpaces()
 	r.Spans, r.Parts, r.Respanned = m.Spans.Save()
 	c := m.Caps.Save()
 	r.Capped, r.Discarded, r.JobBags, r.Bars = c.Capped, c.Discarded, c.JobBags, c.Bars
-	r.Announced, r.Expected, r.Moves = m.Mover.Save()
+	r.Announced, r.Expected, r.Moves = m.Moves.Save()
 	r.Delays, r.Time = m.Delays.Save()
-	r.Replacers = m.Replaced.Save()
+	r.Replacers = m.Replacements.Save()
 	r.Tenures = m.Tenures.Save()
 	r.Marks = m.Probes.Save()
 	r.Returned = m.Returned.Save()
@@ -115,12 +106,13 @@ func (m *Machine) loadFeatures(r *ledgerRecord) {
 	m.Outboxes.Load(r.Received, r.Delivered, r.Losses, r.Running)
 	m.Updates.Load(r.Pending, r.Conversions, r.LastPending)
 	m.Groups.Load(groups.Saved{Reports: r.Reports, Early: r.Early, Taken: r.Taken, Marked: r.Marked, Recount: r.Recount})
+	m.Requests.Load(r.Floor, r.Spilled, r.Kept)
 	m.Tallies.Load(r.Finished, r.Removed, r.Untallied)
 	m.Spans.Load(r.Spans, r.Parts, r.Respanned)
 	m.Caps.Load(caps.Saved{Capped: r.Capped, Discarded: r.Discarded, JobBags: r.JobBags, Bars: r.Bars})
-	m.Mover.Load(r.Announced, r.Expected, r.Moves)
+	m.Moves.Load(r.Announced, r.Expected, r.Moves)
 	m.Delays.Load(r.Delays, r.Time)
-	m.Replaced.Load(r.Replacers)
+	m.Replacements.Load(r.Replacers)
 	m.Tenures.Load(r.Tenures)
 	m.Probes.Load(r.Marks)
 	m.Returned.Load(r.Returned)
@@ -150,9 +142,6 @@ func (m *Machine) load() {
 	m.loadPuts()
 	m.loadPieces()
 	m.loadStages()
-	for record := range m.slots.values() {
-		m.answerBytes += record.answerBytes()
-	}
 }
 
 // loadClaims returns their weight.
@@ -176,10 +165,8 @@ func (m *Machine) loadLedger(record ledgerRecord) {
 		m.DroppedSpaces[space] = true
 	}
 	m.ledger = ledger{
-		floor:            record.Floor,
 		clock:            record.Clock,
 		spareClock:       record.SpareClock,
-		spilled:          record.Spilled,
 		claimingPatterns: record.ClaimingPatterns,
 		valuesMended:     record.ValuesMended,
 	}
@@ -189,6 +176,5 @@ func (m *Machine) loadLedger(record ledgerRecord) {
 	m.loadUsage(record.Usage)
 	m.loadPauses(record.Pauses)
 	m.loadBookings(record.Bookings)
-	m.loadKept(record.Kept)
 	m.loadFeatures(&record)
 }

@@ -4,18 +4,17 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
+	"github.com/shardline/shardline/internal/core/shard/machine/requests"
 )
 
 // With thousands of clients, each slot's record and each claim is a cache miss, and so is the way to it.
 // The processor overlaps misses only if they come close together, and no branch between them waits for one.
 // So each step of the way has a short loop of its own.
 
-// prefetchAtOnce is the most records or claims that are fetched together.
-const prefetchAtOnce = 64
-
 // expected is what the next commands will probably look up.
 type expected struct {
-	slots   []slotID
+	slots   []requests.SlotID
 	secrets []uint64
 }
 
@@ -25,12 +24,12 @@ func (m *Machine) Expect(c command.Command) {
 	settle, isSettle := c.(*command.Settle)
 	if !isSettle {
 		if r := command.RequestOf(c); r != nil {
-			e.slots = append(e.slots, slotOf(r))
+			e.slots = append(e.slots, requests.SlotOf(r))
 		}
 		return
 	}
 	for i := range settle.Requests {
-		e.slots = append(e.slots, slotOf(&settle.Requests[i].Request))
+		e.slots = append(e.slots, requests.SlotOf(&settle.Requests[i].Request))
 	}
 	for i, secret := range settle.Claims {
 		if i < 2 || secret != settle.Claims[i-2]+2 { // The processor follows a row of claims by itself.
@@ -42,36 +41,25 @@ func (m *Machine) Expect(c command.Command) {
 // Prefetch reads the records and claims of the expected commands.
 func (m *Machine) Prefetch() {
 	e := &m.expected
-	for slots := range slices.Chunk(e.slots, prefetchAtOnce) {
-		m.prefetched += m.touchRecords(slots)
+	for slots := range slices.Chunk(e.slots, base.PrefetchAtOnce) {
+		m.prefetched += m.Requests.TouchRecords(slots)
 	}
-	for secrets := range slices.Chunk(e.secrets, prefetchAtOnce) {
+	for secrets := range slices.Chunk(e.secrets, base.PrefetchAtOnce) {
 		m.prefetched += m.claims.touch(secrets)
 	}
 	e.slots, e.secrets = e.slots[:0], e.secrets[:0]
 }
 
-func (m *Machine) touchRecords(slots []slotID) (sum uint64) {
-	var records [prefetchAtOnce]*slotRecord
-	m.slots.getAll(slots, records[:])
-	for _, record := range records[:len(slots)] {
-		if record != nil {
-			sum += record.Seq + record.Outcome.Secret + uint64(len(record.Outcome.Message)+len(record.Outcome.LostGroups)) + uint64(record.Outcome.Shard)
-		}
-	}
-	return sum
-}
-
 func (t *claimTable) touch(secrets []uint64) (sum uint64) {
 	var (
-		keys   [prefetchAtOnce]uint64
-		runs   [prefetchAtOnce]*claimRun
-		claims [prefetchAtOnce]*Claim
+		keys   [base.PrefetchAtOnce]uint64
+		runs   [base.PrefetchAtOnce]*claimRun
+		claims [base.PrefetchAtOnce]*Claim
 	)
 	for i, secret := range secrets {
 		keys[i] = secret >> runBits
 	}
-	t.runs.getAll(keys[:len(secrets)], runs[:])
+	t.runs.GetAll(keys[:len(secrets)], runs[:])
 	for _, run := range runs[:len(secrets)] {
 		if run != nil {
 			sum += run.first + uint64(len(run.claims)) + uint64(run.inForce)

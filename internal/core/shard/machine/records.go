@@ -10,10 +10,10 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/machine/outbox"
 	"github.com/shardline/shardline/internal/core/shard/machine/probes"
 	"github.com/shardline/shardline/internal/core/shard/machine/replacements"
+	"github.com/shardline/shardline/internal/core/shard/machine/requests"
 	"github.com/shardline/shardline/internal/core/shard/machine/returned"
 	"github.com/shardline/shardline/internal/core/shard/machine/spans"
 	"github.com/shardline/shardline/internal/core/shard/machine/updates"
-	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -21,38 +21,7 @@ import (
 
 // The records that a machine keeps in its store. They are part of the stored format.
 
-//msgp:tuple generation namedRecord packedMessage endedRecords slotID usageRecord sharedNotes sharedNote
-
-// slotRecord is the latest request of one slot of one client.
-type slotRecord struct {
-	Client  uint64 `msg:"c"`
-	Slot    uint32 `msg:"l"`
-	Attempt uint32 `msg:"t"`
-	Seq     uint64 `msg:"q"`
-	Space   uint64 `msg:"s"`
-	// Stamp is the request's. Seen is the later of that and the time of its outcome.
-	Stamp   uint64          `msg:"z"`
-	Seen    uint64          `msg:"e"`
-	Outcome command.Outcome `msg:"o"`
-	// haul stands for Outcome.Tuples unless it is nil. Only an unsaved record has one.
-	haul *store.Haul `msg:"-"`
-	// unsaved is set until the record is saved or forgotten. From then on, nothing else in it changes.
-	unsaved bool `msg:"-"`
-	// spilled is set on a copy that was read from a generation.
-	spilled bool `msg:"-"`
-}
-
-// generation describes the slot records that were moved to the store over some minutes.
-type generation struct {
-	// Began is the stamp at which it was started. Stamp and Seen are the latest of its records'.
-	Began, Stamp, Seen uint64
-	Records, Bytes     int
-}
-
-type namedRecord struct {
-	Digest  uint64
-	Outcome command.Outcome
-}
+//msgp:tuple packedMessage endedRecords usageRecord sharedNotes sharedNote
 
 type claimRecord struct {
 	Secret    uint64     `msg:"k"`
@@ -83,14 +52,8 @@ type packedMessage struct {
 
 // endedRecords are the slots and claims of earlier packs that no longer exist.
 type endedRecords struct {
-	Slots  []slotID
+	Slots  []requests.SlotID
 	Claims []uint64
-}
-
-// slotID names one slot of one client.
-type slotID struct {
-	client uint64
-	slot   uint32
 }
 
 // ledgerRecord is a ledger, and where each outbox begins. From version 3 on, Noted and Priorities are empty.
@@ -105,7 +68,7 @@ type ledgerRecord struct {
 	Removed    []base.BagCounter     `msg:"t,omitempty"`
 	Marks      []probes.MarkRecord   `msg:"m,omitempty"`
 	Returned   []returned.Record     `msg:"a,omitempty"`
-	Spilled    []generation          `msg:"g,omitempty"`
+	Spilled    []requests.Generation `msg:"g,omitempty"`
 	Priorities []base.BucketValue    `msg:"p,omitempty"`
 	Delays     []delays.DelayCounter `msg:"l,omitempty"`
 	Time       *command.ShardTime    `msg:"c,omitempty"`

@@ -3,8 +3,6 @@
 package machine
 
 import (
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/machine/base"
 	"github.com/shardline/shardline/internal/core/shard/machine/caps"
@@ -14,9 +12,11 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/machine/outbox"
 	"github.com/shardline/shardline/internal/core/shard/machine/probes"
 	"github.com/shardline/shardline/internal/core/shard/machine/replacements"
+	"github.com/shardline/shardline/internal/core/shard/machine/requests"
 	"github.com/shardline/shardline/internal/core/shard/machine/returned"
 	"github.com/shardline/shardline/internal/core/shard/machine/spans"
 	"github.com/shardline/shardline/internal/core/shard/machine/updates"
+	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -236,10 +236,11 @@ func (z *endedRecords) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Slots)))
 	for za0001 := range z.Slots {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, z.Slots[za0001].client)
-		o = msgp.AppendUint32(o, z.Slots[za0001].slot)
+		o, err = z.Slots[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Slots", za0001)
+			return
+		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
 	for za0002 := range z.Claims {
@@ -269,40 +270,25 @@ func (z *endedRecords) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	if cap(z.Slots) >= int(zb0002) {
 		z.Slots = (z.Slots)[:zb0002]
 	} else {
-		z.Slots = make([]slotID, zb0002)
+		z.Slots = make([]requests.SlotID, zb0002)
 	}
 	for za0001 := range z.Slots {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Slots[za0001].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Slots", za0001)
 			return
 		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-			return
-		}
-		z.Slots[za0001].client, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Slots", za0001, "client")
-			return
-		}
-		z.Slots[za0001].slot, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Slots", za0001, "slot")
-			return
-		}
 	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Claims")
 		return
 	}
-	if cap(z.Claims) >= int(zb0004) {
-		z.Claims = (z.Claims)[:zb0004]
+	if cap(z.Claims) >= int(zb0003) {
+		z.Claims = (z.Claims)[:zb0003]
 	} else {
-		z.Claims = make([]uint64, zb0004)
+		z.Claims = make([]uint64, zb0003)
 	}
 	for za0002 := range z.Claims {
 		z.Claims[za0002], bts, err = msgp.ReadUint64Bytes(bts)
@@ -317,67 +303,11 @@ func (z *endedRecords) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *endedRecords) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Slots) * (13 + msgp.Uint64Size + msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *generation) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o = msgp.AppendUint64(o, z.Began)
-	o = msgp.AppendUint64(o, z.Stamp)
-	o = msgp.AppendUint64(o, z.Seen)
-	o = msgp.AppendInt(o, z.Records)
-	o = msgp.AppendInt(o, z.Bytes)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *generation) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Slots {
+		s += z.Slots[za0001].Msgsize()
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	z.Began, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Began")
-		return
-	}
-	z.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Stamp")
-		return
-	}
-	z.Seen, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Seen")
-		return
-	}
-	z.Records, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Records")
-		return
-	}
-	z.Bytes, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bytes")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *generation) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.IntSize
+	s += msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size))
 	return
 }
 
@@ -1219,7 +1149,7 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if cap(z.Spilled) >= int(zb0010) {
 				z.Spilled = (z.Spilled)[:zb0010]
 			} else {
-				z.Spilled = make([]generation, zb0010)
+				z.Spilled = make([]requests.Generation, zb0010)
 			}
 			for za0009 := range z.Spilled {
 				bts, err = z.Spilled[za0009].UnmarshalMsg(bts)
@@ -1973,52 +1903,6 @@ func (z *ledgerRecord) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *namedRecord) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Digest)
-	o, err = z.Outcome.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Outcome")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *namedRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Digest")
-		return
-	}
-	bts, err = z.Outcome.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Outcome")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *namedRecord) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Outcome.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *packedMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -2205,167 +2089,6 @@ func (z *sharedNotes) Msgsize() (s int) {
 	for za0001 := range z.Runs {
 		s += z.Runs[za0001].Msgsize()
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z slotID) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.client)
-	o = msgp.AppendUint32(o, z.slot)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *slotID) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.client, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "client")
-		return
-	}
-	z.slot, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "slot")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z slotID) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint32Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *slotRecord) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
-	// string "c"
-	o = append(o, 0x88, 0xa1, 0x63)
-	o = msgp.AppendUint64(o, z.Client)
-	// string "l"
-	o = append(o, 0xa1, 0x6c)
-	o = msgp.AppendUint32(o, z.Slot)
-	// string "t"
-	o = append(o, 0xa1, 0x74)
-	o = msgp.AppendUint32(o, z.Attempt)
-	// string "q"
-	o = append(o, 0xa1, 0x71)
-	o = msgp.AppendUint64(o, z.Seq)
-	// string "s"
-	o = append(o, 0xa1, 0x73)
-	o = msgp.AppendUint64(o, z.Space)
-	// string "z"
-	o = append(o, 0xa1, 0x7a)
-	o = msgp.AppendUint64(o, z.Stamp)
-	// string "e"
-	o = append(o, 0xa1, 0x65)
-	o = msgp.AppendUint64(o, z.Seen)
-	// string "o"
-	o = append(o, 0xa1, 0x6f)
-	o, err = z.Outcome.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Outcome")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *slotRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "c":
-			z.Client, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Client")
-				return
-			}
-		case "l":
-			z.Slot, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Slot")
-				return
-			}
-		case "t":
-			z.Attempt, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Attempt")
-				return
-			}
-		case "q":
-			z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Seq")
-				return
-			}
-		case "s":
-			z.Space, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Space")
-				return
-			}
-		case "z":
-			z.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Stamp")
-				return
-			}
-		case "e":
-			z.Seen, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Seen")
-				return
-			}
-		case "o":
-			bts, err = z.Outcome.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Outcome")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *slotRecord) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Uint32Size + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + z.Outcome.Msgsize()
 	return
 }
 

@@ -23,13 +23,13 @@ func (m *Machine) removing(bag store.BagKey, span command.Span) {
 		replacedBy = bag.Signature().Pattern()
 	}
 	if replacedBy != nil && m.Version() >= wire.Version3 {
-		m.Replaced.Note(bag, replacedBy)
+		m.Replacements.Note(bag, replacedBy)
 	}
 	if replacedBy != nil {
 		m.Views.Replacing(bag, span)
 	}
 	m.Caps.Unrank(bag, span)
-	m.Mover.NoteRelocating(bag, span)
+	m.Moves.NoteRelocating(bag, span)
 	if m.OnRemove != nil {
 		m.OnRemove(bag, span, m.replacedBy != nil || m.Caps.IsDroppingLosers())
 	}
@@ -37,7 +37,7 @@ func (m *Machine) removing(bag store.BagKey, span command.Span) {
 
 // OpenView begins a view at this instant, unless it is open.
 func (m *Machine) OpenView(name command.ViewName, isLogged bool) {
-	m.Views.Open(name, m.Replaced.Count(name.Space, name.Area, tuple.MustParsePattern([]byte(name.Pattern))), isLogged)
+	m.Views.Open(name, m.Replacements.Count(name.Space, name.Area, tuple.MustParsePattern([]byte(name.Pattern))), isLogged)
 }
 
 // insertHaul stores tuples that were removed from another bag, with their notes.

@@ -14,7 +14,7 @@ import (
 func (m *Machine) WithoutNeedOfRoom(c *command.Deliver) *command.Deliver {
 	next := m.Outboxes.Received(c.From) + 1
 	switch {
-	case m.Mover.OnlyEndsShipments(c), c.Skips() && c.First > next:
+	case m.Moves.OnlyEndsShipments(c), c.Skips() && c.First > next:
 		return c
 	case c.First > next:
 		return nil

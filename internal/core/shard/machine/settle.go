@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/machine/base"
+	"github.com/shardline/shardline/internal/core/shard/machine/requests"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -42,7 +43,7 @@ type settling struct {
 // requestRun says whether a request was run by this Settle, and has its slot's record if it has one.
 type requestRun struct {
 	ran    bool
-	record *slotRecord
+	record *requests.Record
 }
 
 // settle returns an outcome for each request. The slice is valid until the next call.
@@ -54,12 +55,12 @@ func (m *Machine) settle(c *command.Settle, d *command.Decision) []command.Outco
 	*s = settling{Settle: c, decision: d, leftOut: s.leftOut[:0], finished: s.finished[:0], outcomes: s.outcomes[:0], runs: s.runs[:0]}
 	for i := range c.Requests {
 		r := &c.Requests[i]
-		outcome, record := m.decided(&r.Request)
+		outcome, record := m.Requests.Lookup(&r.Request)
 		run := requestRun{ran: outcome.Status == command.Undecided && i < len(c.Requests)-int(d.Deferred)}
 		if run.ran {
 			// It is recorded at once, since a copy of it may follow in this Settle.
 			outcome = m.endGroups(s, r)
-			run.record = m.record(&r.Request, record, &outcome)
+			run.record = m.Requests.Keep(&r.Request, record, &outcome)
 		}
 		s.passGroups(r)
 		s.outcomes, s.runs = append(s.outcomes, outcome), append(s.runs, run)

@@ -16,32 +16,33 @@ func TestTheTuplesInRecordsLeaveTheDiskWithTheirSpaceOrTheirAcknowledgement(t *t
 	r.Stamp = now
 	take := func(client, space uint64) *command.Request {
 		request := &command.Request{Space: space, Client: client, Seq: 1, Stamp: now}
-		r.record(request, nil, &command.Outcome{Status: command.Done, Count: 1, Tuples: r.newJob(answerBytes)})
+		r.Requests.Keep(request, nil, &command.Outcome{Status: command.Done, Count: 1, Tuples: r.newJob(answerBytes)})
 		return request
 	}
 	dropped, acknowledged, kept := take(1, 1), take(3, 2), take(5, 2)
-	r.spill(&command.Spill{Before: now + 1, Parts: 1})
-	g := r.ledger.spilled[0]
+	r.Requests.Spill(&command.Spill{Before: now + 1, Parts: 1})
+	_, spilled, _ := r.Requests.Save()
+	g := spilled[0]
 	take(7, 1)
 	answersKept := func() int {
 		r.checkpoint()
 		r.restart()
-		bytes := r.RecordBytes()
-		for _, space := range []uint64{g.space(), g.shelf(1), g.shelf(2)} {
+		bytes := r.Requests.RecordBytes()
+		for _, space := range []uint64{g.Space(), g.Shelf(1), g.Shelf(2)} {
 			r.store.Records(space, "", func(_ string, value []byte) { bytes += len(value) })
 		}
 		return bytes / answerBytes
 	}
 	require.Equal(t, 4, answersKept())
-	require.Greater(t, len(r.Decided(dropped).Tuples), answerBytes)
+	require.Greater(t, len(r.Requests.Decided(dropped).Tuples), answerBytes)
 
 	r.drop(1)
 	require.Equal(t, 2, answersKept())
-	require.EqualValues(t, errcode.NoSpace, r.Decided(dropped).Code)
-	r.acknowledge(acknowledged)
+	require.EqualValues(t, errcode.NoSpace, r.Requests.Decided(dropped).Code)
+	r.Requests.Acknowledge(acknowledged)
 	require.Equal(t, 1, answersKept())
-	require.EqualValues(t, errcode.OutcomeUnknown, r.Decided(acknowledged).Code, "a late copy takes nothing")
-	require.Greater(t, len(r.Decided(kept).Tuples), answerBytes)
-	r.forget(now + 1)
+	require.EqualValues(t, errcode.OutcomeUnknown, r.Requests.Decided(acknowledged).Code, "a late copy takes nothing")
+	require.Greater(t, len(r.Requests.Decided(kept).Tuples), answerBytes)
+	r.Requests.Forget(now + 1)
 	require.Zero(t, answersKept())
 }

@@ -4,14 +4,11 @@ import (
 	"encoding/binary"
 
 	"github.com/shardline/shardline/internal/core/shard/machine/base"
+	"github.com/shardline/shardline/internal/core/shard/machine/requests"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // At cluster version 1, each slot, claim and message is a single record of the store, as release 0.1 reads it.
-
-func (id slotID) key() string {
-	return base.NumberedKey(slotPrefix, id.client) + string(binary.BigEndian.AppendUint32(nil, id.slot))
-}
 
 func messageKey(l *base.NumberedMessage) string {
 	return base.NumberedKey(string(binary.BigEndian.AppendUint32([]byte(messagePrefix), l.Message.Shard)), l.Position)
@@ -21,7 +18,7 @@ func messageKey(l *base.NumberedMessage) string {
 func (b *batch) writeSingles(put base.PutFunc) {
 	b.deleteEnded(put)
 	for _, record := range b.slots {
-		put(record.id().key(), wire.Append(nil, record))
+		put(record.ID().Key(), wire.Append(nil, record))
 	}
 	for _, c := range b.claims {
 		put(base.NumberedKey(claimPrefix, c.claim.Secret()), wire.Append(nil, new(c.record())))
@@ -35,7 +32,7 @@ func (b *batch) writeSingles(put base.PutFunc) {
 func (b *batch) deleteSingles(put base.PutFunc) {
 	b.deleteEnded(put)
 	for _, record := range b.slots {
-		put(record.id().key(), nil)
+		put(record.ID().Key(), nil)
 	}
 	for _, c := range b.claims {
 		put(base.NumberedKey(claimPrefix, c.claim.Secret()), nil)
@@ -47,7 +44,7 @@ func (b *batch) deleteSingles(put base.PutFunc) {
 
 func (b *batch) deleteEnded(put base.PutFunc) {
 	for _, id := range b.ended.Slots {
-		put(id.key(), nil)
+		put(id.Key(), nil)
 	}
 	for _, secret := range b.ended.Claims {
 		put(base.NumberedKey(claimPrefix, secret), nil)
@@ -61,10 +58,10 @@ func (m *Machine) loadSingles() {
 			load(key, value)
 		})
 	}
-	each(slotPrefix, func(_ string, value []byte) {
-		record := &slotRecord{}
+	each(requests.SlotPrefix, func(_ string, value []byte) {
+		record := &requests.Record{}
 		base.Decode(value, record)
-		m.slots.put(record.id(), record)
+		m.Requests.LoadSlot(record)
 	})
 	each(claimPrefix, func(_ string, value []byte) {
 		var record claimRecord

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/requests"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -34,25 +35,25 @@ func checkSpilledRecords(t *testing.T, version uint32) {
 		r.Stamp = now
 		switch random.IntN(10) {
 		case 0, 1:
-			r.spill(&command.Spill{Before: now - random.Uint64N(age), Part: random.Uint32N(2), Parts: 2})
+			r.Requests.Spill(&command.Spill{Before: now - random.Uint64N(age), Part: random.Uint32N(2), Parts: 2})
 		case 2:
 			forgottenBefore = max(forgottenBefore, now-random.Uint64N(4*age))
-			r.forget(forgottenBefore)
+			r.Requests.Forget(forgottenBefore)
 		case 3:
-			bytes := r.RecordBytes()
+			bytes := r.Requests.RecordBytes()
 			r.checkpoint()
 			r.restart()
-			require.Equal(t, bytes, r.RecordBytes())
+			require.Equal(t, bytes, r.Requests.RecordBytes())
 		default:
 			request := command.Request{Space: 1, Client: 2*random.Uint64N(12) + 1, Seq: now, Stamp: now}
-			outcome, record := r.decided(&request)
+			outcome, record := r.Requests.Lookup(&request)
 			require.Equal(t, command.Undecided, outcome.Status)
-			job := r.newJob([]int{20, shelvedBytes, largeAnswerBytes}[random.IntN(3)])
-			r.record(&request, record, &command.Outcome{Status: command.Done, Count: 1, Tuples: job})
+			job := r.newJob([]int{20, requests.ShelvedBytes, requests.LargeAnswerBytes}[random.IntN(3)])
+			r.Requests.Keep(&request, record, &command.Outcome{Status: command.Done, Count: 1, Tuples: job})
 			history, latest[request.Client] = append(history, answered{request, job}), request.Seq
 		}
 		for _, past := range history {
-			got := r.Decided(&past.request)
+			got := r.Requests.Decided(&past.request)
 			if isOwed := latest[past.request.Client] == past.request.Seq && past.request.Stamp >= forgottenBefore; isOwed || got.Status == command.Done {
 				require.Equal(t, past.tuples, got.Tuples)
 			} else {
@@ -60,10 +61,11 @@ func checkSpilledRecords(t *testing.T, version uint32) {
 			}
 		}
 	}
-	r.spill(&command.Spill{Before: now + 1, Parts: 1})
-	require.Zero(t, r.RecordBytes())
-	r.forget(now + 1)
-	require.Empty(t, r.ledger.spilled)
+	r.Requests.Spill(&command.Spill{Before: now + 1, Parts: 1})
+	require.Zero(t, r.Requests.RecordBytes())
+	r.Requests.Forget(now + 1)
+	_, spilled, _ := r.Requests.Save()
+	require.Empty(t, spilled)
 }
 
 func TestAnIndexOfClaimsFollowsThemAndGoesWhenUnused(t *testing.T) {
@@ -114,14 +116,14 @@ func TestOnlyARequestWithoutARecordHasMissedItsSpace(t *testing.T) {
 	next.Seq, next.Stamp, named.Slot, named.Name = 2, r.Stamp+1, 1, "name"
 	r.Execute(&command.Logged{Command: &command.Out{Request: ran}})
 	r.Execute(&command.Logged{Command: &command.Out{Request: named}})
-	require.False(t, r.MissedItsSpace(&next), "a copy may still run")
+	require.False(t, r.Requests.MissedItsSpace(&next), "a copy may still run")
 
 	r.drop(1)
 	r.Execute(&command.Logged{Command: &command.Out{Request: next}})
-	for _, age := range []func(){func() {}, func() { r.spill(&command.Spill{Before: 2000, Parts: 1}) }, func() { r.forget(2000) }} {
+	for _, age := range []func(){func() {}, func() { r.Requests.Spill(&command.Spill{Before: 2000, Parts: 1}) }, func() { r.Requests.Forget(2000) }} {
 		age()
-		require.True(t, r.MissedItsSpace(&next))
-		require.False(t, r.MissedItsSpace(&ran))
-		require.False(t, r.MissedItsSpace(&named))
+		require.True(t, r.Requests.MissedItsSpace(&next))
+		require.False(t, r.Requests.MissedItsSpace(&ran))
+		require.False(t, r.Requests.MissedItsSpace(&named))
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/machine/caps"
 	"github.com/shardline/shardline/internal/core/shard/stages"
 	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -32,10 +33,10 @@ func (m *Machine) take(c *command.Take, pick *command.Pick) command.Outcome {
 		return command.SpaceDropped()
 	}
 	if c.Move != nil && pick.Secret != 0 {
-		return m.Mover.Ship(c, *pick)
+		return m.Moves.Ship(c, *pick)
 	}
 	if c.Lease == nil && !c.Requeue && c.Move == nil && pick.Bytes >= largeHaulBytes {
-		m.hauls.current = new(store.Haul)
+		m.Requests.BeginHaul()
 	}
 	haul := m.takeFromBag(c, pick)
 	for _, more := range pick.More {
@@ -44,11 +45,11 @@ func (m *Machine) take(c *command.Take, pick *command.Pick) command.Outcome {
 		})
 		join(&haul, &part)
 	}
-	m.Mover.RecordRelocations(c.Space)
+	m.Moves.RecordRelocations(c.Space)
 	if haul.Count > 0 {
 		return haul
 	}
-	m.hauls.current = nil
+	m.Requests.AbandonHaul()
 	if c.IfNone == command.Once {
 		return command.Outcome{Status: command.Missed}
 	}
@@ -75,11 +76,11 @@ func (m *Machine) takeFromBag(c *command.Take, pick *command.Pick) command.Outco
 	haul, bag := command.Outcome{Status: command.Done}, m.Bag(c.Space, c.Area.At(pick.Priority), pick.Signature)
 	if c.Move != nil && c.Move.Space == c.Space {
 		m.replacedBy = c.Pattern
-		m.Mover.BeginRelocating()
+		m.Moves.BeginRelocating()
 	}
 	m.takePicked(bag, c.Pattern, pick, allPicked, &haul)
 	m.replacedBy = nil
-	m.Mover.EndRelocating()
+	m.Moves.EndRelocating()
 	if haul.Count > 0 && c.Lease == nil {
 		m.noteMatched(bag, c.Pattern, stages.ByTake)
 	}
@@ -89,7 +90,7 @@ func (m *Machine) takeFromBag(c *command.Take, pick *command.Pick) command.Outco
 		m.Tallies.TallyRemoval(bag, haul.Count)
 		return command.Outcome{Status: command.Done, Count: haul.Count}
 	case c.Move != nil:
-		return m.Mover.Move(bag, c.Move, haul)
+		return m.Moves.Move(bag, c.Move, haul)
 	case c.Requeue:
 		haul.Notes = base.KeptNotes(haul.Notes, !c.Afresh)
 		m.insertHaul(bag.In(wire.Waiting), &haul)
@@ -111,7 +112,7 @@ const allPicked = math.MaxInt
 // takePicked moves up to `most` of a pick's tuples to haul. If all of them are gone, it takes their stand-in.
 func (m *Machine) takePicked(bag store.BagKey, pattern []byte, pick *command.Pick, most int, haul *command.Outcome) {
 	m.comebacks = m.comebacks[:0]
-	if m.hauls.current == nil {
+	if m.Requests.CurrentHaul() == nil {
 		haul.Tuples = slices.Grow(haul.Tuples, int(pick.Bytes))
 	}
 	for _, span := range pick.Spans {
@@ -164,13 +165,13 @@ func (m *Machine) isLongSearch(bag store.BagKey, pattern *tuple.Pattern, pick *c
 	return ahead > fallbackTuples || ahead*uint64(pick.Bytes)/max(picked, 1) > fallbackBytes
 }
 
-// remove moves a span's tuples, and the notes on them, to haul. A large take's tuples go to m.hauls.current.
+// remove moves a span's tuples, and the notes on them, to haul. A large take's tuples go to the current store.Haul instead.
 func (m *Machine) remove(bag store.BagKey, span command.Span, haul *command.Outcome) {
 	m.removing(bag, span)
 	m.Updates.NoteBagChanged()
 	m.takeNotes(bag, span, haul)
 	var count int
-	if large := m.hauls.current; large != nil {
+	if large := m.Requests.CurrentHaul(); large != nil {
 		count = m.store.RemoveTo(bag, span.First, span.End, large)
 	} else {
 		haul.Tuples, count = m.store.Remove(bag, span.First, span.End, haul.Tuples)
@@ -217,3 +218,6 @@ type comeback struct {
 	first, end uint64
 	times      uint8
 }
+
+// largeHaulBytes is the size of take from which a store.Haul is used.
+var largeHaulBytes = threshold.Of[uint32](64<<10, 64)

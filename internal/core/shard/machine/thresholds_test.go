@@ -40,11 +40,11 @@ func TestReplicasApplyAlikeWithSmallThresholds(t *testing.T) {
 	t.Run("a dropped space does not prolong a small record", func(t *testing.T) {
 		r := newSavingRig(t, wire.Version3)
 		r.Stamp = 1000
-		r.record(&command.Request{Space: 1, Client: 1, Seq: 1, Stamp: 1000}, nil, &command.Outcome{Status: command.Done, Count: 1, Tuples: r.newJob(100)})
+		r.Requests.Keep(&command.Request{Space: 1, Client: 1, Seq: 1, Stamp: 1000}, nil, &command.Outcome{Status: command.Done, Count: 1, Tuples: r.newJob(100)})
 		r.Stamp = 3000
 		r.drop(1)
-		r.forget(2000)
-		require.EqualValues(t, 1000, r.Floor())
+		r.Requests.Forget(2000)
+		require.EqualValues(t, 1000, r.Requests.Floor())
 	})
 	if !threshold.Small {
 		again := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")

@@ -12,14 +12,15 @@ func (m *Machine) wire() {
 	m.Caps.Wire(&m.Common, kernel{m}, &m.Spans, &m.Tallies)
 	m.Delays.Wire(&m.Common, kernel{m}, &m.Returned)
 	m.Groups.Wire(&m.Common, kernel{m}, &m.Delays, &m.Outboxes)
-	m.Mover.Wire(&m.Common, kernel{m}, &m.Groups, &m.Outboxes, &m.Spans, &m.Tallies)
+	m.Moves.Wire(&m.Common, kernel{m}, &m.Groups, &m.Outboxes, &m.Spans, &m.Tallies)
 	m.Outboxes.Wire(&m.Common, kernel{m}, &m.Groups)
 	m.Previews.Wire(&m.Common)
 	m.Probes.Wire(&m.Common)
-	m.Replaced.Wire(&m.Common)
+	m.Replacements.Wire(&m.Common)
+	m.Requests.Wire(&m.Common, kernel{m}, &m.Groups, &m.Spans, &m.Tallies)
 	m.Spans.Wire(&m.Common, kernel{m}, &m.Caps)
 	m.Tallies.Wire(&m.Common)
-	m.Updates.Wire(&m.Common, kernel{m}, &m.Caps, &m.Mover, &m.Outboxes, &m.Spans)
+	m.Updates.Wire(&m.Common, kernel{m}, &m.Caps, &m.Moves, &m.Outboxes, &m.Spans)
 }
 
 // kernel is all that features may ask of the machine. It is a type of its own so that the machine's owner cannot call these.
@@ -29,7 +30,7 @@ func (k kernel) CopyMatch(bag store.BagKey, seq uint64, match []byte, page *comm
 	k.m.CopyMatch(bag, seq, match, page)
 }
 
-func (k kernel) Decided(c *command.Request) command.Outcome { return k.m.Decided(c) }
+func (k kernel) Decided(c *command.Request) command.Outcome { return k.m.Requests.Decided(c) }
 
 func (k kernel) EachClaimedNote(visit func(space uint64, note *wire.Note, count int)) {
 	k.m.eachClaimedNote(visit)
@@ -43,7 +44,7 @@ func (k kernel) GiveUpOpenPuts() { k.m.giveUpOpenPuts() }
 
 func (k kernel) HasDrained(bag store.BagKey) bool { return k.m.HasDrained(bag) }
 
-func (k kernel) HasNumberedBatches(space uint64) bool { return k.m.hasNumberedBatches(space) }
+func (k kernel) HasNumberedBatches(space uint64) bool { return k.m.Requests.HasNumberedBatches(space) }
 
 func (k kernel) Insert(bag store.BagKey, count int, batch []byte) (first uint64) {
 	return k.m.insert(bag, count, batch)
@@ -55,7 +56,7 @@ func (k kernel) InsertHaul(bag store.BagKey, haul *command.Outcome) (first uint6
 
 func (k kernel) IsEmpty(bag store.BagKey) bool { return k.m.IsEmpty(bag) }
 
-func (k kernel) IsOfDrain(c *command.Request) bool { return k.m.isOfDrain(c) }
+func (k kernel) IsOfDrain(c *command.Request) bool { return k.m.Requests.IsOfDrain(c) }
 
 func (k kernel) KeptOut(bag store.BagKey, count int) { k.m.keptOut(bag, count) }
 
@@ -68,7 +69,7 @@ func (k kernel) PutRunNote(bag store.BagKey, span command.Span, note wire.Note) 
 }
 
 func (k kernel) RecordUpdate(c *command.Request, outcome command.Outcome) {
-	k.m.recordUpdate(c, outcome)
+	k.m.Requests.KeepUpdate(c, outcome)
 }
 
 func (k kernel) Remove(bag store.BagKey, span command.Span, haul *command.Outcome) {
@@ -100,3 +101,7 @@ func (k kernel) BoundLuggage(c *command.Take, pick *command.Pick) { k.m.boundLug
 func (k kernel) PackLuggage(space uint64, saved *wire.Saved) []byte {
 	return k.m.saves.Pack(space, saved)
 }
+
+func (k kernel) Failed() bool { return k.m.Failed() }
+
+func (k kernel) Run(logged *command.Logged) command.Outcome { return k.m.run(logged) }

@@ -16,7 +16,7 @@ var clockBugs = []Bug{
 	},
 	{
 		Name:  "clock-falls-back-at-a-restart",
-		edits: []edit{{leaderDir + "leader.go", "max(r.machine.Floor(), r.machine.Clock())", "r.machine.Floor()"}},
+		edits: []edit{{leaderDir + "leader.go", "max(r.machine.Requests.Floor(), r.machine.Clock())", "r.machine.Requests.Floor()"}},
 		test:  goTest{scenarios, afterAWrongCalendar, "stamp is far ahead"},
 	},
 }

@@ -5,16 +5,16 @@ import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
 var machineBugs = []Bug{
 	{
 		Name:   "library-ids-left-out-of-snapshots",
-		edits:  []edit{{"internal/core/shard/machine/packs.go", "w.add(slotEntry, record, record.weight())", "_ = record"}},
+		edits:  []edit{{machineDir + "packs.go", "w.add(slotEntry, record, record.Weight())", "_ = record"}},
 		faults: "late-retries", flags: []string{"--workloads=bags,histories,wake"}, breaks: repeated,
 	},
 	{
 		Name: "named-ids-left-out-of-snapshots",
 		edits: []edit{
-			{"internal/core/shard/machine/machine.go", "type Machine struct {", "type Machine struct {\nnames map[string][]byte"},
-			{"internal/core/shard/machine/machine.go", "m.load()", "m.load()\nm.names = map[string][]byte{}"},
-			{"internal/core/shard/machine/requests.go", "m.store.Get(c.Space, prefix+c.Name)", "m.names[prefix+c.Name]"},
-			{machineDir + "requests.go", "m.store.Put(c.Space, prefix+c.Name, m.Encode(&namedRecord{c.Digest, *outcome}))", "m.names[prefix+c.Name] = m.Encode(&namedRecord{c.Digest, *outcome})"},
+			{machineDir + "requests/requests.go", "type State struct {", "type State struct {\nnames map[string][]byte"},
+			{machineDir + "requests/saving.go", "st.loadKept(kept)", "st.loadKept(kept)\nst.names = map[string][]byte{}"},
+			{machineDir + "requests/requests.go", "st.Store.Get(c.Space, prefix+c.Name)", "st.names[prefix+c.Name]"},
+			{machineDir + "requests/requests.go", "st.Store.Put(c.Space, prefix+c.Name, st.Encode(&namedRecord{c.Digest, *outcome}))", "st.names[prefix+c.Name] = st.Encode(&namedRecord{c.Digest, *outcome})"},
 		},
 		faults: "rolling-restart", flags: []string{"--workloads=bags,histories,wake"}, breaks: repeated,
 	},
@@ -45,7 +45,7 @@ var machineBugs = []Bug{
 	},
 	{
 		Name:   "acknowledged-take-runs-again",
-		edits:  []edit{{machineDir + "requests.go", "m.store.Shrink(c.Space, namePrefix+c.Name, m.Encode(&refusal))", "_ = refusal\nm.store.Delete(c.Space, namePrefix+c.Name)"}},
+		edits:  []edit{{machineDir + "requests/requests.go", "st.Store.Shrink(c.Space, NamePrefix+c.Name, st.Encode(&refusal))", "_ = refusal\nst.Store.Delete(c.Space, NamePrefix+c.Name)"}},
 		faults: "", flags: []string{"--workloads=drains"}, breaks: []verdict.Promise{verdict.OneAnswer},
 	},
 }

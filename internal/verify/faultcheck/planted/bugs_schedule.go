@@ -49,7 +49,7 @@ var scheduleBugs = []Bug{
 	},
 	{
 		Name:  "wait-overlooks-delayed-tuples",
-		edits: []edit{{"internal/core/shard/leader/match/waits.go", "if !l.Machine.HasDelayed(g.Space) ||", "if true ||"}},
+		edits: []edit{{"internal/core/shard/leader/match/waits.go", "if !l.Machine.Delays.HasDelayed(g.Space) ||", "if true ||"}},
 		test:  goTest{"./internal/verify/sim", "TestSimulation", "was overlooked"},
 	},
 	{
@@ -89,7 +89,7 @@ var scheduleBugs = []Bug{
 	},
 	{
 		Name:  "named-claims-are-not-counted",
-		edits: []edit{{machineDir + "kept_answers.go", "m.ledger.kept[c.Space] += bytes", ""}},
+		edits: []edit{{machineDir + "requests/kept_answers.go", "st.kept[c.Space] += bytes", ""}},
 		test:  goTest{"./internal/verify/sim", "TestNamedClaimsAndUpdatesKeepOnlySoMuchUnderAQuota", "nothing bounds"},
 	},
 	{

@@ -8,8 +8,8 @@ func leaderTest(name string) goTest { return goTest{"./" + leaderDir, name, "---
 
 // Neither of these doubles an out by itself, because a Redirect has guards of its own.
 var (
-	noFirstOutcome  = edit{machineDir + "first_attempts.go", "\tif m.Spans.Epoch(r.Space) == 0 {\n\t\treturn command.Outcome{}", "\tif true {\n\t\treturn command.Outcome{}"}
-	noLaterAttempts = edit{machineDir + "first_attempts.go", `if r.Name == "" || r.Attempt > 0 || m.Spans.Epoch(r.Space) == 0 {`, "if true {"}
+	noFirstOutcome  = edit{machineDir + "requests/first_attempts.go", "\tif st.spans.Epoch(r.Space) == 0 {\n\t\treturn command.Outcome{}", "\tif true {\n\t\treturn command.Outcome{}"}
+	noLaterAttempts = edit{machineDir + "requests/first_attempts.go", `if r.Name == "" || r.Attempt > 0 || st.spans.Epoch(r.Space) == 0 {`, "if true {"}
 )
 
 // spanBugs are the broken variants of models/wide_*.pml that a shard could have.
@@ -18,7 +18,7 @@ var spanBugs = []Bug{
 		Name: "part-obeys-a-stale-order",
 		edits: []edit{
 			{machineDir + "spans/parts.go", " && c.Epoch > st.Part(c.Space, c.Signature).Epoch", ""},
-			{leaderDir + "wide/parts.go", "if asked.Epoch > l.Machine.Part", "if asked.Epoch != l.Machine.Part"},
+			{leaderDir + "wide/parts.go", "if asked.Epoch > l.Machine.Spans.Part", "if asked.Epoch != l.Machine.Spans.Part"},
 		},
 		test: leaderTest("TestOnlyAnOpenPartWithRoomStoresAnOut"),
 	},
@@ -64,12 +64,12 @@ var spanBugs = []Bug{
 	},
 	{
 		Name:  "undo-fills-a-closed-part",
-		edits: []edit{{machineDir + "undo.go", "index >= c.Kept && m.Spans.Part(c.Space, bag.Signature()).IsClosed", "false"}},
+		edits: []edit{{machineDir + "requests/undo.go", "index >= c.Kept && st.spans.IsClosed(bag)", "false"}},
 		test:  wideSimulation("outside its span"),
 	},
 	{
 		Name:  "wide-comes-before-the-record",
-		edits: []edit{{machineDir + "first_attempts.go", "outcome.Status == command.Undecided && m.Spans.IsWide(", "m.Spans.IsWide("}},
+		edits: []edit{{machineDir + "requests/first_attempts.go", "outcome.Status == command.Undecided && st.spans.IsWide(", "st.spans.IsWide("}},
 		test:  wideSimulation("requests are stuck"),
 	},
 	{
@@ -84,12 +84,12 @@ var spanBugs = []Bug{
 	},
 	{
 		Name:  "redirect-overlooks-attempt-0",
-		edits: []edit{noFirstOutcome, {machineDir + "first_attempts.go", "status != command.Undecided && status != command.Wide", "false && status != command.Wide"}},
+		edits: []edit{noFirstOutcome, {machineDir + "requests/first_attempts.go", "status != command.Undecided && status != command.Wide", "false && status != command.Wide"}},
 		test:  wideSimulation("a widening has lost or doubled"),
 	},
 	{
 		Name:  "attempt-0-overlooks-a-redirect",
-		edits: []edit{noLaterAttempts, {machineDir + "first_attempts.go", "home.Status == command.Done && home.Attempt == c.Attempt+1", "false"}},
+		edits: []edit{noLaterAttempts, {machineDir + "requests/first_attempts.go", "home.Status == command.Done && home.Attempt == c.Attempt+1", "false"}},
 		test:  wideSimulation("a widening has lost or doubled"),
 	},
 	{
@@ -99,7 +99,7 @@ var spanBugs = []Bug{
 	},
 	{
 		Name:  "copies-of-a-wide-bag-are-confirmed",
-		edits: []edit{{leaderDir + "match/directed.go", `if bag != "" && l.Machine.Epoch`, "if false && l.Machine.Epoch"}},
+		edits: []edit{{leaderDir + "match/directed.go", `if bag != "" && l.Machine.Spans.Epoch`, "if false && l.Machine.Spans.Epoch"}},
 		test:  leaderTest("TestAWideHomeRunsNoFirstAttemptButKeepsThoseThatRan"),
 	},
 	{
@@ -136,7 +136,7 @@ var spanBugs = []Bug{
 		Name: "cancel-ends-a-sent-update",
 		edits: []edit{
 			{machineDir + "updates/pending.go", "case p.IsSent() || logged", "case logged"},
-			{leaderDir + "pending.go", "(isUpdate || l.machine.IsSent(c.Request()))", "isUpdate"},
+			{leaderDir + "pending.go", "(isUpdate || l.machine.Updates.IsSent(c.Request()))", "isUpdate"},
 		},
 		test: wideSimulation("the books do not balance"),
 	},

@@ -38,7 +38,7 @@ var steeringBugs = []Bug{
 	},
 	{
 		Name:  "wait-overlooks-delayed-tuples-under-load",
-		edits: []edit{{leaderDir + "match/waits.go", "if !l.Machine.HasDelayed(g.Space) ||", "if true ||"}, {"internal/core/gateway/campaign/verdict.go", "o.hasNews || a.Outcome.Count+a.Claimed+a.Delayed > 0", "o.hasNews || a.Outcome.Count+a.Claimed > 0"}},
+		edits: []edit{{leaderDir + "match/waits.go", "if !l.Machine.Delays.HasDelayed(g.Space) ||", "if true ||"}, {"internal/core/gateway/campaign/verdict.go", "o.hasNews || a.Outcome.Count+a.Claimed+a.Delayed > 0", "o.hasNews || a.Outcome.Count+a.Claimed > 0"}},
 		flags: []string{"--workloads=delays"}, breaks: waitEndsEarly,
 	},
 	{
@@ -60,7 +60,7 @@ var steeringBugs = []Bug{
 		Name: "move-ends-before-its-tuples-arrive-under-load",
 		edits: []edit{
 			{machineDir + "moves/move.go", "return outcome\n}\n\n// place", "outcome.Receipts = nil\nreturn outcome\n}\n\n// place"},
-			{leaderDir + "moves.go", ", Receipts: l.machine.MovedTo(c.Space)", ""},
+			{leaderDir + "moves.go", ", Receipts: l.machine.Moves.MovedTo(c.Space)", ""},
 			{leaderDir + "moves.go", "if next.IsDone && s.Take.Ships() {", "if false {"},
 		},
 		// The announcement waits out a slow or failed target. Only a slow link between two leaders delays the tuples more than a count.

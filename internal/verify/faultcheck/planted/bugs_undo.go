@@ -20,12 +20,12 @@ var undoBugs = []Bug{
 	},
 	{
 		Name:  "undo-returns-what-was-kept",
-		edits: []edit{{"internal/core/shard/machine/undo.go", "m.restore(c.Space, &record.Outcome, c.Kept)", "m.restore(c.Space, &record.Outcome, 0)"}},
+		edits: []edit{{machineDir + "requests/undo.go", "st.restore(c.Space, &record.Outcome, c.Kept)", "st.restore(c.Space, &record.Outcome, 0)"}},
 		test:  inAbandonedTakes,
 	},
 	{
 		Name:  "undo-leaves-no-record",
-		edits: []edit{{"internal/core/shard/machine/undo.go", "m.recordSlot(&c.Request, record, &outcome)", ""}},
+		edits: []edit{{machineDir + "requests/undo.go", "st.recordSlot(&c.Request, record, &outcome)", ""}},
 		test:  inAbandonedTakes,
 	},
 	{

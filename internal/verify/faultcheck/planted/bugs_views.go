@@ -51,7 +51,7 @@ var viewBugs = []Bug{
 	},
 	{
 		Name:  "move-finds-none-before-its-tuples-arrive",
-		edits: []edit{{leaderDir + "moves.go", ", Receipts: l.machine.MovedTo(c.Space)", ""}},
+		edits: []edit{{leaderDir + "moves.go", ", Receipts: l.machine.Moves.MovedTo(c.Space)", ""}},
 		test:  goTest{leaderTests, "TestArrivalsWaitsForTheBatchesOfEarlierMoves", "Not equal"},
 	},
 	{

@@ -24,7 +24,7 @@ var waitBugs = []Bug{
 	},
 	{
 		Name:  "spilled-request-runs-again",
-		edits: []edit{{"internal/core/shard/machine/spill.go", "c.Stamp > g.Stamp", "c.Stamp >= g.Stamp"}},
+		edits: []edit{{machineDir + "requests/spill.go", "c.Stamp > g.Stamp", "c.Stamp >= g.Stamp"}},
 		test:  goTest{"./internal/core/shard/machine", "TestSpilledRecordsAnswerRetriesUntilTheyAreForgotten", "Not equal"},
 	},
 }

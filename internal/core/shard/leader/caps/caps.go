@@ -33,7 +33,7 @@ func (l *Leader) FollowCaps(view *topology.View) {
 	l.followIntents(view)
 	for _, record := range view.Bags() {
 		bag := command.Bag{Space: record.Space, Signature: record.Signature}
-		if record.Cap.Serial > l.Machine.Cap(kernel.KeyOf(bag)).Serial && l.IsHomeOf(bag) {
+		if record.Cap.Serial > l.Machine.Caps.Cap(kernel.KeyOf(bag)).Serial && l.IsHomeOf(bag) {
 			l.ProposeOwn(&command.SetCap{Bag: bag, Cap: command.Cap(record.Cap)})
 		}
 	}
@@ -41,7 +41,7 @@ func (l *Leader) FollowCaps(view *topology.View) {
 
 func (l *Leader) serveSetCap(c *kernel.Call, asked *command.SetCap) {
 	c.Ticket.Await(c)
-	if asked.Cap.Serial > l.Machine.Cap(kernel.KeyOf(asked.Bag)).Serial {
+	if asked.Cap.Serial > l.Machine.Caps.Cap(kernel.KeyOf(asked.Bag)).Serial {
 		l.Propose(c)
 	} else {
 		l.capSet(c, command.Outcome{})
@@ -73,8 +73,8 @@ func (l *Leader) Tick() {
 // leaders have one Trim in their logs at a time, since applying has no budget.
 func (l *Leader) TrimNext() {
 	l.setting = slices.DeleteFunc(l.setting, l.answersSetCap)
-	bags := l.Machine.CappedBags()
-	at := slices.IndexFunc(bags, l.Machine.IsUntrimmed)
+	bags := l.Machine.Caps.CappedBags()
+	at := slices.IndexFunc(bags, l.Machine.Caps.IsUntrimmed)
 	l.isTrimmed = at < 0
 	if trimmer := l.host.trimmer; at >= 0 && (trimmer == nil || trimmer.Deposed) {
 		l.host.trimmer = l
@@ -90,7 +90,7 @@ func (l *Leader) answersSetCap(c *kernel.Call) bool {
 		c.Answer(command.Outcome{Status: command.Cancelled})
 	case l.Machine.Dropped(c.Space):
 		c.Answer(command.SpaceDropped())
-	case l.Machine.IsUntrimmed(kernel.KeyOf(c.Command.(*command.SetCap).Bag)):
+	case l.Machine.Caps.IsUntrimmed(kernel.KeyOf(c.Command.(*command.SetCap).Bag)):
 		return false
 	default:
 		c.Answer(command.Outcome{Status: command.Done})
@@ -100,6 +100,6 @@ func (l *Leader) answersSetCap(c *kernel.Call) bool {
 
 func (l *Leader) describeBag(c *kernel.Call, asked *command.Describe) {
 	bag := kernel.KeyOf(asked.Bag)
-	description := &command.Description{Cap: l.Machine.Cap(bag), Tuples: l.Machine.Size(bag), HasJobs: l.Machine.HasJobs(bag)}
+	description := &command.Description{Cap: l.Machine.Caps.Cap(bag), Tuples: l.Machine.Size(bag), HasJobs: l.Machine.Caps.HasJobs(bag)}
 	c.Reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Shown: &command.Shown{Description: description}})
 }

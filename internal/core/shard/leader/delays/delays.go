@@ -50,7 +50,7 @@ type Leader struct {
 }
 
 func (l *Leader) startShardClock(appliedAt time.Duration) {
-	last, wall := l.Machine.Time(), l.WallMillis()
+	last, wall := l.Machine.Delays.Time(), l.WallMillis()
 	passed := max(uint64((l.Now() - appliedAt).Milliseconds()), wall-min(wall, last.Wall))
 	l.start, l.since, l.leastWall = last.Now+passed, l.Now(), last.Wall+passed
 	l.starts.needed = l.hasUnstartedTimers()
@@ -73,13 +73,13 @@ func (l *Leader) dueSpaces() []uint64 {
 		return nil
 	}
 	now, sleep := l.shardNow(), uint64(longestSleep.Milliseconds())
-	timed := l.Machine.TimedSpaces()
+	timed := l.Machine.Delays.TimedSpaces()
 	if len(timed) == 0 {
 		l.leastWall = 0
 		l.forgiveCopies()
 	}
 	spaces := slices.DeleteFunc(timed, func(space uint64) bool {
-		due := max(l.Machine.NextDue(space), now)
+		due := max(l.Machine.Delays.NextDue(space), now)
 		sleep = min(sleep, due-now)
 		return due > now
 	})

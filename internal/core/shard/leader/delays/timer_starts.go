@@ -32,7 +32,7 @@ func (l *Leader) AnswerWrite(c *kernel.Call, a *command.Answer) {
 		c.Reply(a)
 		return
 	}
-	a.Epoch = l.Machine.Epoch(c.Space)
+	a.Epoch = l.Machine.Spans.Epoch(c.Space)
 	s.held = append(s.held, heldAnswer{c.Ticket, *a})
 	l.MarkDirty()
 }
@@ -44,7 +44,7 @@ func (l *Leader) Flush() {
 		return
 	}
 	s.held, s.covered, s.needed = nil, s.held, false
-	for _, space := range l.Machine.TimedSpaces() {
+	for _, space := range l.Machine.Delays.TimedSpaces() {
 		if c := l.timerStart(space); c != nil {
 			s.promotes, s.needed = append(s.promotes, c), true
 			l.Propose(c)
@@ -55,7 +55,7 @@ func (l *Leader) Flush() {
 
 // timerStart returns the Promote that starts a space's new timers, or nil. Without room it must move nothing.
 func (l *Leader) timerStart(space uint64) *kernel.Call {
-	budget := l.Machine.BudgetToStart(space)
+	budget := l.Machine.Delays.BudgetToStart(space)
 	if budget == 0 {
 		return nil
 	}
@@ -74,12 +74,12 @@ func (l *Leader) promoted(c *kernel.Call, _ command.Outcome) {
 	} else {
 		promote := c.Command.(*command.Promote)
 		l.promoting--
-		l.isBehind = l.Machine.HasDelayed(promote.Space) && l.Machine.NextDue(promote.Space) <= promote.At.Now
+		l.isBehind = l.Machine.Delays.HasDelayed(promote.Space) && l.Machine.Delays.NextDue(promote.Space) <= promote.At.Now
 	}
 }
 
 func (l *Leader) hasUnstartedTimers() bool {
-	return slices.ContainsFunc(l.Machine.TimedSpaces(), func(space uint64) bool { return l.Machine.BudgetToStart(space) > 0 })
+	return slices.ContainsFunc(l.Machine.Delays.TimedSpaces(), func(space uint64) bool { return l.Machine.Delays.BudgetToStart(space) > 0 })
 }
 
 func (s *timerStarts) release() {

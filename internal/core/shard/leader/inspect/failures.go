@@ -35,7 +35,7 @@ func (l *Leader) Failed(bag store.BagKey, reason string) {
 	if !known && len(l.failures) >= failingBags {
 		clear(l.failures)
 	}
-	done := l.Machine.FinishedIn(bag)
+	done := l.Machine.Tallies.FinishedIn(bag)
 	if reason == machine.PassedOver {
 		reason = cmp.Or(before.currentReason(done, l.Now()), reason)
 	}

@@ -134,10 +134,10 @@ func (l *Leader) tallyRows(stored []store.BagKey) (rows map[store.BagKey]*admin.
 	} else {
 		cut = true
 	}
-	for bag, done := range l.Machine.Finished() {
+	for bag, done := range l.Machine.Tallies.Finished() {
 		row(bag).Done = done
 	}
-	for bag, discarded := range l.Machine.Discarded() {
+	for bag, discarded := range l.Machine.Caps.Discarded() {
 		row(bag).Discarded = discarded
 	}
 	for bag, written := range l.written {
@@ -145,12 +145,12 @@ func (l *Leader) tallyRows(stored []store.BagKey) (rows map[store.BagKey]*admin.
 			row(bag).Written = written
 		}
 	}
-	for bag, removed := range l.Machine.Removed() {
+	for bag, removed := range l.Machine.Tallies.Removed() {
 		if bag.Area() == wire.Parked {
 			row(bag).Dropped = removed
 		}
 	}
-	for bag, removed := range l.Machine.Removed() {
+	for bag, removed := range l.Machine.Tallies.Removed() {
 		// Every bag that was ever taken from has this count, which alone does not earn a row.
 		if bag.Area() == wire.Parked || rows[bag.Plain()] == nil && !l.IsSpread(bag.Plain()) {
 			continue
@@ -207,8 +207,8 @@ func (l *Leader) report(x *inspection) {
 			report.Bags = append(report.Bags, *r)
 		}
 	}
-	for _, shard := range l.Machine.Destinations() {
-		delivered, posted := l.Machine.Outbox(shard)
+	for _, shard := range l.Machine.Outboxes.Destinations() {
+		delivered, posted := l.Machine.Outboxes.Positions(shard)
 		report.Outbox += posted - delivered
 	}
 	body, _ := json.Marshal(report) // plain data

@@ -77,7 +77,7 @@ func (c *Call) IsNamed() bool {
 
 // Reply sends a notice or the answer with the epoch of this instant, from which the caller learns that a span has changed.
 func (c *Call) Reply(a *command.Answer) {
-	a.Epoch = c.Term.Machine.Epoch(c.Space)
+	a.Epoch = c.Term.Machine.Spans.Epoch(c.Space)
 	c.Ticket.Answer(a)
 }
 

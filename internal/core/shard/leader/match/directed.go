@@ -19,7 +19,7 @@ var turnedAwayInStep = threshold.Of(2048, 2)
 // isOutgrown reports whether c is one of those calls, and its bag is wide.
 func (l *Leader) isOutgrown(c *Call) bool {
 	isDirected := c.Kind == command.KindRead || c.isQueued || c.Kind == command.KindTake && c.IfNone != command.Once && c.Request().Attempt == 0
-	return isDirected && l.Machine.IsWide(c.Space, c.Area, c.Pattern)
+	return isDirected && l.Machine.Spans.IsWide(c.Space, c.Area, c.Pattern)
 }
 
 // turnAway answers a call that isOutgrown. A take may have an outcome by now.
@@ -40,7 +40,7 @@ func (l *Leader) TurnAwayDirected(space uint64) {
 	var parked []*Call
 	for place := l.waiters.all.Front(); place != nil; place = place.Next() {
 		g := place.Value.(*group)
-		if g.Space != space || g.Bag == "" || l.Machine.Span(space, g.Bag.Signature()) == nil {
+		if g.Space != space || g.Bag == "" || l.Machine.Spans.Span(space, g.Bag.Signature()) == nil {
 			continue
 		}
 		for _, queue := range [...]*list.List{&g.takers, &g.readers, &g.peekers} {
@@ -68,7 +68,7 @@ func (l *Leader) TurnAwayDirected(space uint64) {
 
 // versionOf is zero for a wide bag, so that no gateway's copy of it is ever confirmed.
 func (l *Leader) versionOf(bag store.BagKey) command.BagVersion {
-	if bag != "" && l.Machine.Epoch(bag.Space()) != 0 && l.Machine.Span(bag.Space(), bag.Signature()) != nil {
+	if bag != "" && l.Machine.Spans.Epoch(bag.Space()) != 0 && l.Machine.Spans.Span(bag.Space(), bag.Signature()) != nil {
 		return command.BagVersion{}
 	}
 	return l.Machine.BagVersion(bag)

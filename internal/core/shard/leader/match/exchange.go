@@ -28,7 +28,7 @@ func (l *Leader) mayBeBehindFreeMatch(offered *Reservation) bool {
 	if !ok || l.Store.Bag(bag).Live <= uint64(offered.count) {
 		return false
 	}
-	_, hasReturned := l.Machine.NextReturned(bag, from)
+	_, hasReturned := l.Machine.Returned.Next(bag, from)
 	return hasReturned || from < offered.last().seq
 }
 
@@ -108,7 +108,7 @@ func (l *Leader) order(a, b place) int {
 		return cmp.Compare(b.bag.Priority(), a.bag.Priority())
 	}
 	rank := func(p place) int {
-		if span, ok := l.Machine.NextReturned(p.bag, p.seq); ok && span.First <= p.seq {
+		if span, ok := l.Machine.Returned.Next(p.bag, p.seq); ok && span.First <= p.seq {
 			return 0
 		}
 		return 1

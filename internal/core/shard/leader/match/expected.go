@@ -6,7 +6,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/core/shard/machine/moves"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -49,7 +49,7 @@ type expecting struct {
 
 // awaitsShipment reports whether a call that has no match must not be told so yet.
 func (l *Leader) awaitsShipment(c *Call) bool {
-	awaits := len(l.Machine.ExpectedShipments()) > 0 && l.expectsShipment(c, c.group.Space, c.group.Pattern)
+	awaits := len(l.Machine.Moves.ExpectedShipments()) > 0 && l.expectsShipment(c, c.group.Space, c.group.Pattern)
 	if awaits {
 		l.listExpecting(c.group)
 	}
@@ -67,7 +67,7 @@ func (l *Leader) AwaitsArrivals(c *Call, retry func()) bool {
 }
 
 func (l *Leader) expectsShipment(c *Call, space uint64, pattern *tuple.Pattern) bool {
-	expected := l.Machine.ExpectedShipments()
+	expected := l.Machine.Moves.ExpectedShipments()
 	if len(expected) == 0 || !c.mayAwaitMatch() {
 		return false
 	}
@@ -113,7 +113,7 @@ func (l *Leader) expectsMatch(space uint64, pattern []byte) bool {
 	if !l.needs.Rounds.IsIdle() && l.needs.Rounds.MayCreate(space, tuple.MustParsePattern(pattern), l.needs.Rounds.Instant()) {
 		return true
 	}
-	return slices.ContainsFunc(l.Machine.ExpectedShipments(), func(e machine.Expected) bool {
+	return slices.ContainsFunc(l.Machine.Moves.ExpectedShipments(), func(e moves.Expected) bool {
 		return e.Space == space && e.MayBring(space, tuple.MustParsePattern(pattern))
 	})
 }
@@ -141,7 +141,7 @@ func (l *Leader) tickExpecting() {
 	x := &l.expecting
 	if l.Now() >= x.tellAt {
 		x.tellAt, x.late, x.told = l.Now()+tellEvery, x.lateNext, map[telling]bool{}
-		if expected := l.Machine.ExpectedShipments(); len(expected) > 0 {
+		if expected := l.Machine.Moves.ExpectedShipments(); len(expected) > 0 {
 			x.lateNext = expected[len(expected)-1].Serial
 		}
 		l.WakeExpecting() // which also forgets the groups whose probes have left
@@ -151,7 +151,7 @@ func (l *Leader) tickExpecting() {
 	}
 	l.withdrawReminders()
 	overdue := x.overdue
-	for _, e := range l.Machine.ExpectedShipments() {
+	for _, e := range l.Machine.Moves.ExpectedShipments() {
 		if x.overdue = e.Serial; e.Serial <= overdue {
 			x.reminders = append(x.reminders, l.Links.Call(e.From, &command.Abandon{Shipment: e.Shipment, Expecter: &l.Shard, Space: e.Space}, func(*command.Answer) {}))
 		}
@@ -177,7 +177,7 @@ func (l *Leader) awaitsCreation(c *Call) bool {
 	}
 	pattern := c.group.Pattern
 	hasParts := func(span command.WideBag) bool { return len(span.Parts) > 0 && pattern.Admits(span.Signature) }
-	if !l.needs.Rounds.MayCreate(c.Space, pattern, c.lastInstant) || slices.ContainsFunc(l.Machine.WideBags(c.Space), hasParts) {
+	if !l.needs.Rounds.MayCreate(c.Space, pattern, c.lastInstant) || slices.ContainsFunc(l.Machine.Spans.WideBags(c.Space), hasParts) {
 		return false
 	}
 	l.needs.Rounds.NoteWaiters()

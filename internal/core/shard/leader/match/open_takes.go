@@ -26,7 +26,7 @@ func (l *Leader) serveDecline(c *Call, asked *command.Decline) {
 
 // answerHome waits for the batch of a move that has run as attempt 0.
 func (l *Leader) answerHome(c *Call, asked *command.Home) {
-	l.answerRetry(c, l.Machine.Home(&asked.Request))
+	l.answerRetry(c, l.Machine.Requests.Home(&asked.Request))
 }
 
 // serveHurry does for an open take that does not wait what serveUndecided does for a directed one.

@@ -31,7 +31,7 @@ type preSearches struct {
 
 // ProposeEffects logs a Settle, Deliver, Resolve or Try, once it has the search hints that it needs.
 func (l *Leader) ProposeEffects(c *Call) {
-	l.Machine.UpdatesToSearch(c.Command, func(space uint64, pattern []byte) {
+	l.Machine.Updates.UpdatesToSearch(c.Command, func(space uint64, pattern []byte) {
 		q := search.NewQuery(l.Machine, space, wire.Waiting, pattern)
 		for bag := range l.Machine.EachPriority(q.Bag) {
 			c.preSearches++

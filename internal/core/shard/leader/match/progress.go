@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/core/shard/machine/outbox"
 )
 
 // A wait that has no match must learn whether one is claimed, or finished with effects still on their way. Where
@@ -32,7 +33,7 @@ type progressSearch struct {
 	group   *group
 	watches []*Call
 	claims  *machine.ClaimWalk
-	outbox  machine.OutboxSearch
+	outbox  outbox.Search
 	found   bool
 }
 
@@ -46,7 +47,7 @@ func (l *Leader) checkProgress(c *Call, budget *int) {
 	claimed, isKnown := l.Machine.CountClaimed(g.Space, g.Pattern, budget)
 	found := claimed > 0
 	if isKnown && !found {
-		found, isKnown = new(machine.OutboxSearch).Step(l.Machine, g.Space, g.Pattern, budget)
+		found, isKnown = new(outbox.Search).Step(&l.Machine.Outboxes, g.Space, g.Pattern, budget)
 	}
 	if isKnown {
 		l.tellProgress(c, found)
@@ -95,7 +96,7 @@ func (l *Leader) advanceProgressSearch(s *progressSearch) {
 	s.watches = slices.DeleteFunc(s.watches, isAnswered)
 	budget, ended := kernel.StepBudget, len(s.watches) == 0
 	if !ended && s.claims.Step(&budget) && !s.found {
-		s.found, ended = s.outbox.Step(l.Machine, s.group.Space, s.group.Pattern, &budget)
+		s.found, ended = s.outbox.Step(&l.Machine.Outboxes, s.group.Space, s.group.Pattern, &budget)
 	}
 	l.Spend(kernel.StepBudget - budget)
 	if !ended && !s.found {

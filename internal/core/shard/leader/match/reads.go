@@ -177,8 +177,8 @@ func (l *Leader) tellDry(c *Call) {
 	var token uint64
 	answer := command.Answer{Outcome: command.Outcome{Status: command.Dry}}
 	if !c.isForJobs { // It sees fewer bags, so it must not confirm other watches.
-		token, _ = l.Machine.MarkOf(&c.Query, l.Links.Clock.Now())
-		answer.DryFrom, answer.NextEntry = l.Machine.DryEntries(c.Space, c.Area, c.group.Pattern)
+		token, _ = l.Machine.Probes.MarkOf(&c.Query, l.Links.Clock.Now())
+		answer.DryFrom, answer.NextEntry = l.Machine.Probes.DryEntries(c.Space, c.Area, c.group.Pattern)
 	}
 	c.watch = cmp.Or(token, l.Env.Random()|1)
 	if c.inProgress {
@@ -196,7 +196,7 @@ func (l *Leader) refreshWatchesOnStepDown() {
 		g := place.Value.(*group)
 		for reader := g.readers.Front(); reader != nil && len(g.undecided) == 0; reader = reader.Next() { // A search may yet answer them.
 			if c := reader.Value.(*Call); c.watch != 0 && !c.isForJobs {
-				c.Reply(&command.Answer{Outcome: command.Outcome{Status: command.Dry}, Token: c.watch, DryFrom: 1, NextEntry: l.Machine.NextEntry()})
+				c.Reply(&command.Answer{Outcome: command.Outcome{Status: command.Dry}, Token: c.watch, DryFrom: 1, NextEntry: l.Machine.Probes.NextEntry()})
 			}
 		}
 	}
@@ -208,7 +208,7 @@ const waitTokenBit = 2
 
 // markLasts reports whether c's pattern has a mark that will stand for a while.
 func (l *Leader) markLasts(c *Call) bool {
-	_, lasts := l.Machine.MarkOf(&c.Query, l.Links.Clock.Now())
+	_, lasts := l.Machine.Probes.MarkOf(&c.Query, l.Links.Clock.Now())
 	return lasts
 }
 
@@ -234,7 +234,7 @@ func (l *Leader) AnswerRecheck(c *Call) {
 
 // StandingWatch returns the pattern of the watch or mark with this token, or nil if neither is left.
 func (l *Leader) StandingWatch(token uint64) *tuple.Pattern {
-	return cmp.Or(l.waiters.watches[token].pattern, l.Machine.Marked(token), l.Machine.Marked(token^waitTokenBit))
+	return cmp.Or(l.waiters.watches[token].pattern, l.Machine.Probes.Marked(token), l.Machine.Probes.Marked(token^waitTokenBit))
 }
 
 // BagVersions returns the version of each pattern's bag, by which a gateway checks its copies of reads.

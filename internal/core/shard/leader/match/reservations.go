@@ -87,7 +87,7 @@ func (l *Leader) reserve(g *group, held *Reservation, want int, budget *int) *Re
 			break
 		}
 		from, until := &at.From, uint64(math.MaxUint64)
-		returned, isReturned := l.Machine.NextReturned(at.Bag, max(at.From, at.ReturnedFrom))
+		returned, isReturned := l.Machine.Returned.Next(at.Bag, max(at.From, at.ReturnedFrom))
 		if isReturned {
 			at.ReturnedFrom = max(at.From, at.ReturnedFrom, returned.First)
 			from, until = &at.ReturnedFrom, returned.End

@@ -61,7 +61,7 @@ func (c *Call) ShippingRefusal() string {
 
 // StopsAtLoad reports whether it has ended a Take that must not move the tuples which it has been granted.
 func (l *Leader) StopsAtLoad(c *Call, held *Reservation) bool {
-	if c.shipping == nil || !c.shipping.stopsAtLoads || !l.Machine.HasLoads(c.Space) {
+	if c.shipping == nil || !c.shipping.stopsAtLoads || !l.Machine.Moves.HasLoads(c.Space) {
 		return false
 	}
 	l.release(held)
@@ -170,7 +170,7 @@ func (l *Leader) shipOn(c *Call) {
 func (l *Leader) tickShipments() {
 	l.tickFillings()
 	l.FollowShipments()
-	announced, all := l.Machine.Shipments(), &l.shipments
+	announced, all := l.Machine.Moves.Shipments(), &l.shipments
 	maps.DeleteFunc(all.abandoned, func(shipment uint64, _ bool) bool { return !slices.Contains(announced, shipment) })
 	// A Take in the queue may be waiting for another shipment, which waits for it in turn.
 	maps.DeleteFunc(all.takes, func(_ uint64, c *Call) bool { return c.place != nil && c.filling == nil || c.Withdrawn })

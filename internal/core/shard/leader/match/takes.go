@@ -52,12 +52,12 @@ func (l *Leader) FindMatches(c *Call) {
 // ServeUpdate logs an update, after a search for its match if the replicas need one.
 func (l *Leader) ServeUpdate(c *Call, asked *command.Update) {
 	update := &asked.Update
-	if len(update.Initial) == 0 && !l.Machine.IsWide(c.Space, c.Area, c.Pattern) {
+	if len(update.Initial) == 0 && !l.Machine.Spans.IsWide(c.Space, c.Area, c.Pattern) {
 		c.Ticket.Await(c)
 	} else {
 		c.IfNone = command.Probe
 	}
-	if l.Machine.NeedsPick(c.Space, update) {
+	if l.Machine.Updates.NeedsPick(c.Space, update) {
 		l.Enqueue(c)
 	} else {
 		l.Propose(&c.Call)
@@ -102,11 +102,11 @@ func (l *Leader) Enqueue(c *Call) {
 func (l *Leader) Decided(c *Call) command.Outcome {
 	switch {
 	case c.Kind != command.KindReserve:
-		return l.Machine.Verdict(c.Command)
+		return l.Machine.Requests.Verdict(c.Command)
 	case l.isOutgrown(c):
 		return command.Outcome{Status: command.Wide}
 	default:
-		return l.Machine.Decided(&command.Request{Space: c.Space})
+		return l.Machine.Requests.Decided(&command.Request{Space: c.Space})
 	}
 }
 

@@ -36,7 +36,7 @@ func answerWaits(g *group) {
 
 // answerWaitsWithDelayed calls answerWaits if a match is delayed. If it cannot tell yet, it returns the reader that had to stop.
 func (l *Leader) answerWaitsWithDelayed(g *group, budget *int) (unfinished *store.Reader) {
-	if !l.Machine.HasDelayed(g.Space) || g.Area != wire.Waiting || !slices.ContainsFunc(g.undecided, func(c *Call) bool { return c.inProgress }) {
+	if !l.Machine.Delays.HasDelayed(g.Space) || g.Area != wire.Waiting || !slices.ContainsFunc(g.undecided, func(c *Call) bool { return c.inProgress }) {
 		return nil
 	}
 	if g.delayed == nil {

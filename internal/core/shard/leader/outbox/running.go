@@ -7,7 +7,7 @@ import (
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
-	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/core/shard/machine/outbox"
 )
 
 // A message is running while it has been stored, but one of its updates has yet to find its match in a wide bag.
@@ -16,7 +16,7 @@ import (
 
 // running is a sender's messages that have arrived, and may have an update that is pending.
 type running struct {
-	messages []machine.Running
+	messages []outbox.Running
 	// isUnlogged is set if they have changed since the last Arrived was proposed.
 	isUnlogged bool
 	finishes   []runningFinish
@@ -31,12 +31,12 @@ type runningFinish struct {
 }
 
 func (r *running) has(position uint64) bool {
-	_, found := machine.FindRunning(r.messages, position)
+	_, found := outbox.FindRunning(r.messages, position)
 	return found
 }
 
-func (l *Leader) numberOf(r *machine.Running) uint64 {
-	number, _ := l.Machine.NextNumber(r.Receipt.Shard, r.Receipt.Position-1)
+func (l *Leader) numberOf(r *outbox.Running) uint64 {
+	number, _ := l.Machine.Outboxes.NextNumber(r.Receipt.Shard, r.Receipt.Position-1)
 	return number
 }
 
@@ -47,8 +47,8 @@ func (l *Leader) noteRunning(c *sender, arrived uint64, numbers []uint64) {
 		return
 	}
 	for _, number := range numbers {
-		if position := l.Machine.PositionOf(c.shard, number); c.arrived < position && position <= arrived && !r.has(position) {
-			r.messages, r.isUnlogged = append(r.messages, l.Machine.AsRunning(command.Receipt{Shard: c.shard, Position: position})), true
+		if position := l.Machine.Outboxes.PositionOf(c.shard, number); c.arrived < position && position <= arrived && !r.has(position) {
+			r.messages, r.isUnlogged = append(r.messages, l.Machine.Outboxes.AsRunning(command.Receipt{Shard: c.shard, Position: position})), true
 			l.stopAwaitingRuns(c)
 		}
 	}
@@ -58,7 +58,7 @@ func (l *Leader) noteRunning(c *sender, arrived uint64, numbers []uint64) {
 // endRuns forgets the messages up to a position, but for those with these numbers.
 func (l *Leader) endRuns(c *sender, through uint64, numbers []uint64) {
 	r := &c.running
-	r.messages = slices.DeleteFunc(r.messages, func(m machine.Running) bool {
+	r.messages = slices.DeleteFunc(r.messages, func(m outbox.Running) bool {
 		_, isRunning := slices.BinarySearch(numbers, l.numberOf(&m))
 		hasEnded := !isRunning && m.Receipt.Position <= through
 		r.isUnlogged = r.isUnlogged || hasEnded
@@ -105,7 +105,7 @@ func (l *Leader) tellOfLongRuns(c *sender) {
 	c.running.finishes = slices.DeleteFunc(c.running.finishes, func(f runningFinish) bool { return f.EndsIfWithdrawn() })
 	for i := range c.running.finishes {
 		if f := &c.running.finishes[i]; !f.isTold && l.HasStalled(f.since) {
-			at, _ := machine.FindRunning(c.running.messages, f.Receipts[0].Position)
+			at, _ := outbox.FindRunning(c.running.messages, f.Receipts[0].Position)
 			f.isTold = true
 			f.Call.Ticket.AnswerPending(c.shard, c.running.messages[at].Space)
 		}

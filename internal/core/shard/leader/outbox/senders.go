@@ -49,7 +49,7 @@ type Leader struct {
 // Start sends what earlier leaders have left in the outbox.
 func (l *Leader) Start() {
 
-	for _, shard := range l.Machine.Destinations() {
+	for _, shard := range l.Machine.Outboxes.Destinations() {
 		l.markDue(l.sender(shard))
 	}
 }
@@ -70,9 +70,9 @@ func (l *Leader) Stop() {
 func (l *Leader) sender(shard uint32) *sender {
 	c := l.byShard[shard]
 	if c == nil {
-		delivered, _ := l.Machine.Outbox(shard)
+		delivered, _ := l.Machine.Outboxes.Positions(shard)
 		c = &sender{shard: shard, sent: delivered, arrived: delivered, logged: delivered}
-		c.running.messages = slices.Clone(l.Machine.RunningOn(shard))
+		c.running.messages = slices.Clone(l.Machine.Outboxes.RunningOn(shard))
 		l.byShard[shard] = c
 	}
 	return c
@@ -157,7 +157,7 @@ func deferLargeOutcomes(a *command.Answer) {
 func (l *Leader) Flush() {
 	for _, c := range l.due {
 		c.isDue = false
-		_, posted := l.Machine.Outbox(c.shard)
+		_, posted := l.Machine.Outboxes.Positions(c.shard)
 		for c.sent < posted && len(c.inFlight) < deliveriesInFlight && c.bytesInFlight < bytesInFlight && !c.paused {
 			l.deliver(c)
 		}
@@ -167,7 +167,7 @@ func (l *Leader) Flush() {
 }
 
 func (l *Leader) deliver(c *sender) {
-	delivery, awaited := l.Machine.Delivery(c.shard, c.sent, deliveryBytes), l.nextNumber(c)
+	delivery, awaited := l.Machine.Outboxes.Delivery(c.shard, c.sent, deliveryBytes), l.nextNumber(c)
 	messages := delivery.Messages
 	c.sent += uint64(len(messages))
 	last, size := c.sent, 0
@@ -206,15 +206,15 @@ func (l *Leader) sendSkip(c *sender) {
 
 // nextNumber is that of the first message that is not known to have arrived.
 func (l *Leader) nextNumber(c *sender) uint64 {
-	number, _ := l.Machine.NextNumber(c.shard, c.arrived)
+	number, _ := l.Machine.Outboxes.NextNumber(c.shard, c.arrived)
 	return number
 }
 
 // noteArrival is given the number of the last message that the receiver has, and those of the running ones.
 func (l *Leader) noteArrival(c *sender, number uint64, running []uint64) {
 	// The receiver is ahead of this outbox if a later leader has sent to it.
-	_, posted := l.Machine.Outbox(c.shard)
-	arrived := min(l.Machine.PositionOf(c.shard, number), posted)
+	_, posted := l.Machine.Outboxes.Positions(c.shard)
+	arrived := min(l.Machine.Outboxes.PositionOf(c.shard, number), posted)
 	if l.noteRunning(c, arrived, running); arrived > c.arrived {
 		c.arrived, c.stall.bytes, c.stall.counted, c.isFull = arrived, 0, 0, false
 	}
@@ -246,7 +246,7 @@ func (l *Leader) logArrivals(c *sender) {
 func (l *Leader) Tick() {
 	l.active = slices.DeleteFunc(l.active, func(c *sender) bool {
 		l.logArrivals(c)
-		_, posted := l.Machine.Outbox(c.shard)
+		_, posted := l.Machine.Outboxes.Positions(c.shard)
 		isDelivering := c.arrived < posted || len(c.inFlight) > 0
 		c.isActive, c.paused = isDelivering || len(c.running.messages) > 0, false
 		if c.isActive {

@@ -54,9 +54,9 @@ func (l *Leader) stalledBytes(c *sender) int {
 		return 0
 	}
 	s.counted = max(s.counted, c.arrived)
-	for _, posted := l.Machine.Outbox(c.shard); s.counted < posted; {
+	for _, posted := l.Machine.Outboxes.Positions(c.shard); s.counted < posted; {
 		s.counted++
-		s.bytes += l.Machine.Weight(command.Receipt{Shard: c.shard, Position: s.counted})
+		s.bytes += l.Machine.Outboxes.Weight(command.Receipt{Shard: c.shard, Position: s.counted})
 	}
 	return s.bytes
 }
@@ -74,11 +74,11 @@ func (l *Leader) answerCarry(c *kernel.Call, carry *command.Carry) {
 	s := l.sender(carry.To)
 	answer := command.Answer{Outcome: command.Outcome{Status: command.Done}}
 	if carry.EndsFrom > 0 {
-		if end := l.Machine.NextEnd(s.shard, carry.EndsFrom); end != nil {
+		if end := l.Machine.Moves.NextEnd(s.shard, carry.EndsFrom); end != nil {
 			answer.Body = command.Append(nil, end, wire.OldestVersion)
 		}
-	} else if _, posted := l.Machine.Outbox(s.shard); s.stall.on && s.arrived < posted {
-		delivery := l.Machine.Delivery(s.shard, s.arrived, deliveryBytes)
+	} else if _, posted := l.Machine.Outboxes.Positions(s.shard); s.stall.on && s.arrived < posted {
+		delivery := l.Machine.Outboxes.Delivery(s.shard, s.arrived, deliveryBytes)
 		if carry.Arrived+1 < delivery.First { // See sendSkip. If the count is only out of date, a skip changes nothing.
 			delivery.Messages = nil
 		}
@@ -103,7 +103,7 @@ func (l *Leader) StalledFor(settle *command.Settle) (stalled []uint32, holdsAll 
 			stalled = append(stalled, sender.shard)
 		}
 	}
-	if l.Machine.UpdatesWideBag(settle) && l.stalledBytes(l.sender(l.Shard)) > 0 {
+	if l.Machine.Updates.UpdatesWideBag(settle) && l.stalledBytes(l.sender(l.Shard)) > 0 {
 		stalled = append(stalled, l.Shard)
 	}
 	return stalled, holdsAll
@@ -117,7 +117,7 @@ func (l *Leader) Backlog(shards []uint32, space uint64) (receipts []command.Rece
 				receipts = append(receipts, m.Receipt)
 			}
 		}
-		_, posted := l.Machine.Outbox(shard)
+		_, posted := l.Machine.Outboxes.Positions(shard)
 		receipts = append(receipts, command.Receipt{Shard: shard, Position: posted})
 	}
 	return receipts

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/core/shard/machine/updates"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/rule"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -29,7 +29,7 @@ type batch struct {
 }
 
 // nextBatch takes at least one update from a queue that is not empty.
-func nextBatch(queue []*machine.Pending) (b batch) {
+func nextBatch(queue []*updates.Pending) (b batch) {
 	places, bytes := map[command.Sought]int{}, 0
 	b.mayCreate = map[int]bool{}
 	for _, p := range queue[:min(len(queue), batchUpdates)] {

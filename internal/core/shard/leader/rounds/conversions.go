@@ -34,13 +34,13 @@ type conversionWalk struct {
 // beginConversions is called at the end of each turn.
 func (l *Leader) beginConversions() {
 	x := &l.conversions
-	for _, c := range l.Machine.Conversions() {
+	for _, c := range l.Machine.Updates.Conversions() {
 		if c.Number <= x.last {
 			continue
 		}
 		x.last = c.Number
 		first := command.Convert{Space: c.Space, Home: l.Shard, Update: c.Update, Floats: c.Floats, Max: convertedAtOnce}
-		for _, shard := range append(l.Machine.PartsWithInts(c.Space, &c.Update, c.Floats), l.Shard) {
+		for _, shard := range append(l.Machine.Updates.PartsWithInts(c.Space, &c.Update, c.Floats), l.Shard) {
 			w := &conversionWalk{number: c.Number, shard: shard, next: first}
 			x.walks = append(x.walks, w)
 			l.stepConversion(w)
@@ -50,7 +50,7 @@ func (l *Leader) beginConversions() {
 
 func (l *Leader) stepConversion(w *conversionWalk) {
 	x, step := &l.conversions, w.next
-	step.Orders = l.Machine.FamilyOrders(step.Space, &step.Update, w.shard)
+	step.Orders = l.Machine.Updates.FamilyOrders(step.Space, &step.Update, w.shard)
 	w.call = l.Links.Call(w.shard, &step, func(a *command.Answer) {
 		switch o := &a.Outcome; {
 		case o.Status == command.Missed:

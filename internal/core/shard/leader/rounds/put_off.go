@@ -5,7 +5,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
-	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/core/shard/machine/updates"
 )
 
 // A pending update that a quota has no room for goes to the end of its queue. Such updates are then left alone for a
@@ -26,7 +26,7 @@ func (l *Leader) noteRequeued(f *family, count uint64) {
 	if count == 0 {
 		return
 	}
-	queue, requests := l.Machine.Pending(f.bag), map[*command.Request]bool{}
+	queue, requests := l.Machine.Updates.Pending(f.bag), map[*command.Request]bool{}
 	for i, p := range queue {
 		if f.resting.requests[p.Request] || i >= len(queue)-int(count) {
 			requests[p.Request] = true
@@ -38,8 +38,8 @@ func (l *Leader) noteRequeued(f *family, count uint64) {
 }
 
 // awakePending returns the updates before the first that rests. It has any others behind that one come forward.
-func (l *Leader) awakePending(f *family) []*machine.Pending {
-	queue, r := l.Machine.Pending(f.bag), &f.resting
+func (l *Leader) awakePending(f *family) []*updates.Pending {
+	queue, r := l.Machine.Updates.Pending(f.bag), &f.resting
 	if l.Now() >= r.until {
 		return queue
 	}

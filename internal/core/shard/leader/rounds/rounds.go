@@ -10,7 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/core/probe"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
-	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/core/shard/machine/updates"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
@@ -52,7 +52,7 @@ type round struct {
 // Advance is called at the end of each turn.
 func (l *Leader) Advance() {
 	l.beginConversions()
-	for _, bag := range l.Machine.PendingBags() {
+	for _, bag := range l.Machine.Updates.PendingBags() {
 		f := l.families[bag]
 		if f == nil {
 			f = &family{bag: bag, tries: map[uint32]*link.Call{}, creators: l.needs.NewCreators(bag), mayOweTries: true}
@@ -86,7 +86,7 @@ func (l *Leader) startRounds(f *family) {
 	batch := nextBatch(queue)
 	for place, sought := range batch.sought {
 		if !isBusy[sought] {
-			finding := command.Finding{Sought: sought, Through: batch.through, Epoch: l.Machine.Epoch(f.bag.Space())}
+			finding := command.Finding{Sought: sought, Through: batch.through, Epoch: l.Machine.Spans.Epoch(f.bag.Space())}
 			l.startRound(f, &round{Finding: finding, creation: batch.creation(place)})
 		}
 	}
@@ -95,10 +95,10 @@ func (l *Leader) startRounds(f *family) {
 // startRound has a watch for each bag that may hold a match, on the home and on each of that bag's parts.
 func (l *Leader) startRound(f *family, r *round) {
 	space := f.bag.Space()
-	own := l.Machine.SoughtPatterns(space, r.Sought)
+	own := l.Machine.Updates.SoughtPatterns(space, r.Sought)
 	shards, patterns := slices.Repeat([]uint32{l.Shard}, len(own)), slices.Clone(own)
 	for _, pattern := range own {
-		if span := l.Machine.Span(space, l.Machine.OnlyBag(space, []byte(pattern)).Signature()); span != nil {
+		if span := l.Machine.Spans.Span(space, l.Machine.OnlyBag(space, []byte(pattern)).Signature()); span != nil {
 			for _, part := range span.Parts {
 				shards, patterns = append(shards, part.Shard), append(patterns, pattern)
 			}
@@ -113,14 +113,14 @@ func (l *Leader) startRound(f *family, r *round) {
 		l.noteInstant(r)
 		hasEnded := func(token uint64) bool { return l.needs.StandingWatch(token) == nil }
 		isUnwatched := func(pattern string) bool { return !slices.Contains(own, pattern) }
-		return !slices.ContainsFunc(tokens, hasEnded) && !slices.ContainsFunc(l.Machine.SoughtPatterns(space, r.Sought), isUnwatched) &&
-			!l.Machine.HasOutgrown(space, &r.Finding)
+		return !slices.ContainsFunc(tokens, hasEnded) && !slices.ContainsFunc(l.Machine.Updates.SoughtPatterns(space, r.Sought), isUnwatched) &&
+			!l.Machine.Updates.HasOutgrown(space, &r.Finding)
 	}
 	r.probe.Done = func(i int, a *command.Answer) {
 		switch status := a.Outcome.Status; {
 		case status == command.Done:
 			r.hasFound, r.Shard = true, shards[i]
-		case status == command.None && !l.Machine.HasOutgrown(space, &r.Finding):
+		case status == command.None && !l.Machine.Updates.HasOutgrown(space, &r.Finding):
 			r.hasFound, r.Shard, r.IsNone = true, l.Shard, true
 		default:
 			f.isStuck = f.isStuck || status != command.None && status != command.Missed
@@ -164,7 +164,7 @@ func (l *Leader) logFindings(f *family) {
 
 // earlyRounds returns those that would be logged in vain, since each of their updates waits for an earlier one of its finish.
 func (l *Leader) earlyRounds(f *family, ready map[command.Sought]*round) map[*round]bool {
-	queue, isEarly := l.Machine.Pending(f.bag), map[*round]bool{}
+	queue, isEarly := l.Machine.Updates.Pending(f.bag), map[*round]bool{}
 	var last *round // It takes the update before this one, or is nil.
 	for _, p := range queue[:min(len(queue), batchUpdates)] {
 		r := ready[p.Sought]
@@ -210,7 +210,7 @@ func (l *Leader) sendTries(f *family) {
 		return
 	}
 	f.mayOweTries = false
-	tries := l.Machine.Tries(f.bag)
+	tries := l.Machine.Updates.Tries(f.bag)
 	for _, shard := range slices.Sorted(maps.Keys(tries)) {
 		if f.tries[shard] == nil {
 			l.sendTry(f, shard, tries[shard])
@@ -264,7 +264,7 @@ func (l *Leader) sortedFamilies() (families []*family) {
 func (l *Leader) Tick() {
 	l.tickConversions()
 	for _, f := range l.sortedFamilies() {
-		queue := l.Machine.Pending(f.bag)
+		queue := l.Machine.Updates.Pending(f.bag)
 		oldest := oldestOfEach(queue)
 		f.creators.ReleaseEnded()
 		l.endRounds(f, func(r *round) bool {
@@ -279,7 +279,7 @@ func (l *Leader) Tick() {
 }
 
 // oldestOfEach has the number of each pattern's first update, for those that a batch could hold.
-func oldestOfEach(queue []*machine.Pending) map[command.Sought]uint64 {
+func oldestOfEach(queue []*updates.Pending) map[command.Sought]uint64 {
 	oldest := map[command.Sought]uint64{}
 	for _, p := range slices.Backward(queue[:min(len(queue), batchUpdates)]) {
 		oldest[p.Sought] = p.Number

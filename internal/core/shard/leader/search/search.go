@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
@@ -37,7 +38,7 @@ func NewQuery(m *machine.Machine, space uint64, area wire.Area, pattern []byte) 
 }
 
 // Priorities are those that a match may have.
-func (q *Query) Priorities() machine.Priorities { return q.Machine.Priorities(q.Space, q.Bag) }
+func (q *Query) Priorities() base.Priorities { return q.Machine.Priorities(q.Space, q.Bag) }
 
 // NextBag returns the first bag after `after` that can hold a match, in the order of BagKey.WalksAfter.
 // If r has to wait, it returns instead what to give as `after` next time.

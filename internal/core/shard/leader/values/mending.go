@@ -40,7 +40,7 @@ type mendingCall struct {
 }
 
 func (l *Leader) tickMending() {
-	base, view := l.Machine.Respanned(), l.Links.View()
+	base, view := l.Machine.Spans.Respanned(), l.Links.View()
 	if base == l.Machine.ValuesMended() || l.mending != nil && l.mending.base == base || view == nil {
 		return
 	}

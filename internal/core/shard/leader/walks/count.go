@@ -7,6 +7,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/shard/leader/search"
 	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/core/shard/machine/replacements"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -46,7 +47,7 @@ func (l *Leader) count(c *kernel.Call) {
 		n := &counting{pager: l.newPager(c, nil), leader: l, areas: []wire.Area{c.Area}}
 		if c.Area == wire.Waiting {
 			n.areas = areasOfJobs
-			if l.Machine.HasDelayed(c.Space) {
+			if l.Machine.Delays.HasDelayed(c.Space) {
 				n.enter(wire.Delayed)
 			}
 			n.stage = n.stageOf(n.Area)
@@ -164,7 +165,7 @@ func (n *counting) answer() *command.Answer {
 		Outcome: command.Outcome{Status: command.Done, Count: n.sums[wire.Waiting] + n.sums[wire.Loading]},
 		Delayed: n.sums[wire.Delayed], Parked: n.sums[wire.Parked],
 	}
-	answer.Outcome.Changed = n.Machine.Replacements(n.Space, wire.Waiting, n.asked) > machine.NoReplacements
+	answer.Outcome.Changed = n.Machine.Replacements.Count(n.Space, wire.Waiting, n.asked) > replacements.None
 	if len(n.areas) > 1 {
 		answer.Claimed = uint64(n.claimed)
 		n.leader.addPast(answer, n.Space, n.asked)
@@ -177,7 +178,7 @@ func (l *Leader) addPast(answer *command.Answer, space uint64, pattern *tuple.Pa
 	if answer.Outcome.Count+answer.Claimed+answer.Delayed+answer.Parked > 0 {
 		return
 	}
-	if answer.Past = l.Machine.Past(space, pattern); l.Machine.HasShrunk(space, pattern) {
+	if answer.Past = l.Machine.Past(space, pattern); l.Machine.Spans.HasShrunk(space, pattern) {
 		answer.Past = max(answer.Past, wire.PastUnknown)
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/shard/leader/search"
-	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/core/shard/machine/moves"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -81,10 +81,10 @@ func (l *Leader) follow(c *kernel.Call) {
 		l.BeginTenure()
 	}
 	switch asked, numbers := followOf(c); {
-	case l.Machine.Instant().Tenure != l.followings.tenure:
+	case l.Machine.Tenures.Instant().Tenure != l.followings.tenure:
 		c.Ticket.Await(c)
 		l.followings.early = append(l.followings.early, c)
-	case asked.Max == 0 && asked.At.Tenure != 0 && !l.Machine.HasPassed(asked.At):
+	case asked.Max == 0 && asked.At.Tenure != 0 && !l.Machine.Tenures.HasPassed(asked.At):
 		c.Answer(command.Refuse(command.ErrOtherHistory))
 	case asked.Max == 0:
 		l.answerFollow(c, command.Outcome{}, nil, nil)
@@ -116,7 +116,7 @@ func followOf(c *kernel.Call) (_ *command.Follow, numbers uint64) {
 
 func (l *Leader) answerFollow(c *kernel.Call, page command.Outcome, position, runs []byte) {
 	page.Status = command.Done
-	followed := &command.Followed{At: l.Machine.Instant(), Position: position, Runs: runs}
+	followed := &command.Followed{At: l.Machine.Tenures.Instant(), Position: position, Runs: runs}
 	c.Reply(&command.Answer{Outcome: page, Shown: &command.Shown{Followed: followed}})
 }
 
@@ -128,7 +128,7 @@ func (f *following) bytes() int { return followingBytes + 2*len(f.call.Encoded) 
 // readsPosition reports whether the call's position may be one that this shard has given.
 func (f *following) readsPosition() (ok bool) {
 	f.position, ok = command.ReadPosition(f.asked.Position)
-	return ok && len(f.position.Bags) <= limits.WatchedBags && f.position.Moves <= f.Machine.Moves(f.Space) &&
+	return ok && len(f.position.Bags) <= limits.WatchedBags && f.position.Moves <= f.Machine.Moves.Count(f.Space) &&
 		!slices.ContainsFunc(f.position.Bags, func(seen command.Seen) bool {
 			return len(seen.Key) == 0 || seen.Key[0] > limits.Priority || (f.ownBag == "" || len(seen.Key) > 1) && !tuple.Signature(seen.Key[1:]).IsValid()
 		})
@@ -152,7 +152,7 @@ func (f *following) bagOf(key string) store.BagKey {
 func (f *following) step() {
 	l := f.leader
 	if len(f.position.Bags) == 0 {
-		f.position.Moves = f.Machine.Moves(f.Space)
+		f.position.Moves = f.Machine.Moves.Count(f.Space)
 	}
 	switch {
 	case f.call.Withdrawn:
@@ -161,7 +161,7 @@ func (f *following) step() {
 	case f.Machine.Dropped(f.Space):
 		f.end().Answer(command.SpaceDropped())
 		return
-	case f.Machine.Moves(f.Space)-f.position.Moves > limits.WatchedMoves:
+	case f.Machine.Moves.Count(f.Space)-f.position.Moves > limits.WatchedMoves:
 		f.end().Answer(command.Refuse(errMovesForgotten))
 		return
 	}
@@ -212,12 +212,12 @@ func (f *following) end() *kernel.Call {
 
 // followsMoves marks the new numbers of moved tuples that had been seen, and reports whether it has got to the last move.
 func (f *following) followsMoves() bool {
-	for p := &f.position; p.Moves < f.Machine.Moves(f.Space); p.Moves++ {
+	for p := &f.position; p.Moves < f.Machine.Moves.Count(f.Space); p.Moves++ {
 		if f.budget <= 0 {
 			return false
 		}
 		f.budget -= kernel.LookUpCost
-		for _, moved := range f.Machine.Relocations(f.Space, p.Moves) {
+		for _, moved := range f.Machine.Moves.Relocations(f.Space, p.Moves) {
 			f.followMove(&moved)
 			f.budget -= len(moved.Steps)
 		}
@@ -225,7 +225,7 @@ func (f *following) followsMoves() bool {
 	return true
 }
 
-func (f *following) followMove(moved *machine.Relocation) {
+func (f *following) followMove(moved *moves.Relocation) {
 	from := f.keyOf(moved.From, moved.Signature)
 	if !f.Pattern.Admits(moved.Signature) || !f.position.Has(from) {
 		return
@@ -304,7 +304,7 @@ func (f *following) noteCopied(seen *command.Seen, span command.Span) {
 // wake passes over the moves since f fell asleep. None had a match, since that would have woken it before it was counted.
 func (f *following) wake() {
 	if f.isAsleep {
-		f.isAsleep, f.position.Moves = false, f.Machine.Moves(f.Space)
+		f.isAsleep, f.position.Moves = false, f.Machine.Moves.Count(f.Space)
 		f.leader.QueueSearch(f.step)
 	}
 }
@@ -336,7 +336,7 @@ func (l *Leader) tickFollowings() {
 	}
 	l.followings.progressAt = l.Now() + progressEvery
 	l.followings.each(func(f *following) {
-		if f.isOverdue = f.hasProgressed() || f.position.Moves != l.Machine.Moves(f.Space); f.isOverdue {
+		if f.isOverdue = f.hasProgressed() || f.position.Moves != l.Machine.Moves.Count(f.Space); f.isOverdue {
 			f.wake()
 		}
 	})

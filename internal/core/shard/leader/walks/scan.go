@@ -49,7 +49,7 @@ func (l *Leader) scan(c *kernel.Call, scan *command.Scan) {
 	switch name := viewName(c, at.View); {
 	case l.views.byName[name] != nil:
 		goOn(l.useView(name))
-	case at.Replacements != 0 && at.Replacements == l.Machine.Replacements(c.Space, c.Area, tuple.MustParsePattern(c.Pattern)):
+	case at.Replacements != 0 && at.Replacements == l.Machine.Replacements.Count(c.Space, c.Area, tuple.MustParsePattern(c.Pattern)):
 		l.openView(name, goOn)
 	default:
 		c.Answer(command.Refuse(command.ErrScanLost))
@@ -65,7 +65,7 @@ func viewName(c *kernel.Call, id uint64) command.ViewName {
 func (l *Leader) readPage(c *kernel.Call, scan *command.Scan, v *view) {
 	p := &scanPage{pager: l.newPager(c, scan.Cursor), page: command.Outcome{Status: command.Done}, most: uint64(scan.Max)}
 	p.keepsColumns = c.Kind == command.KindScanColumns
-	replacements := func() uint64 { return l.Machine.Replacements(c.Space, c.Area, p.asked) }
+	replacements := func() uint64 { return l.Machine.Replacements.Count(c.Space, c.Area, p.asked) }
 	var before uint64
 	if v != nil {
 		p.view, before = v.View, v.Replacements

@@ -8,7 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/shard/leader/search"
-	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/core/shard/machine/moves"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -59,7 +59,7 @@ func (s *Step) IsEmpty() bool { return s.count == 0 }
 func (l *Leader) PickBatch(c *kernel.Call, s *Step, done func()) {
 	query := search.NewQuery(l.Machine, c.Space, c.Area, c.Pattern)
 	if len(s.Place.Cursor) == 0 {
-		s.Place.Replacements, s.Place.Moves = l.Machine.Replacements(c.Space, c.Area.Whole(), query.Pattern), l.Machine.Moves(c.Space)
+		s.Place.Replacements, s.Place.Moves = l.Machine.Replacements.Count(c.Space, c.Area.Whole(), query.Pattern), l.Machine.Moves.Count(c.Space)
 	}
 	s.pager = l.newPager(c, s.Place.Cursor)
 	s.Query = query // A cursor does not say which priority is left out.
@@ -123,9 +123,9 @@ func (s *Step) add(seq uint64, match []byte) bool {
 func (l *Leader) NextPlace(s *Step, outcome *command.Outcome) command.Place {
 	next, space, pattern := s.Place, s.Take.Space, tuple.MustParsePattern(s.Take.Pattern)
 	next.HasNotes, next.IsSilent = l.Machine.HasNotesIn(space), false
-	next.IsOpposed, next.Moves = next.IsOpposed || l.IsOpposed(s, pattern), l.Machine.Moves(space)
+	next.IsOpposed, next.Moves = next.IsOpposed || l.IsOpposed(s, pattern), l.Machine.Moves.Count(space)
 	wereReplaced := func() bool {
-		next.Replacements = l.Machine.Replacements(space, s.Take.Area.Whole(), pattern)
+		next.Replacements = l.Machine.Replacements.Count(space, s.Take.Area.Whole(), pattern)
 		return next.Replacements != s.Place.Replacements
 	}
 	switch {
@@ -160,10 +160,10 @@ func (l *Leader) IsOpposed(s *Step, pattern *tuple.Pattern) bool {
 	if to == nil || to.Space != space {
 		return false
 	}
-	undoes := func(r machine.Relocation) bool { return r.From == *to.Priority && pattern.Admits(r.Signature) }
-	end := l.Machine.Moves(space)
+	undoes := func(r moves.Relocation) bool { return r.From == *to.Priority && pattern.Admits(r.Signature) }
+	end := l.Machine.Moves.Count(space)
 	for move := max(s.Place.Moves, end-min(end, limits.WatchedMoves)); move < end; move++ {
-		if slices.ContainsFunc(l.Machine.Relocations(space, move), undoes) {
+		if slices.ContainsFunc(l.Machine.Moves.Relocations(space, move), undoes) {
 			return true
 		}
 	}

@@ -24,7 +24,7 @@ var closeEvery = threshold.Of(200*time.Millisecond, 20*time.Millisecond)
 // serveObey logs only an order that is new, since every leader of the home repeats them.
 func (l *Leader) serveObey(c *kernel.Call, asked *command.Obey) {
 	c.Ticket.Await(c)
-	if asked.Epoch > l.Machine.Part(asked.Space, asked.Signature).Epoch {
+	if asked.Epoch > l.Machine.Spans.Part(asked.Space, asked.Signature).Epoch {
 		l.Propose(c)
 	} else {
 		l.obeyed(c, command.Outcome{})
@@ -43,7 +43,7 @@ func (l *Leader) obeyed(c *kernel.Call, _ command.Outcome) {
 // that has closed at an epoch stays so until a later order, so that answer needs no barrier.
 func (l *Leader) answersOrder(c *kernel.Call) bool {
 	asked := c.Command.(*command.Obey)
-	switch part := l.Machine.Part(asked.Space, asked.Signature); {
+	switch part := l.Machine.Spans.Part(asked.Space, asked.Signature); {
 	case c.Withdrawn || part.Epoch != asked.Epoch:
 		c.Answer(command.Outcome{Status: command.Missed})
 	case part.IsDraining():
@@ -76,7 +76,7 @@ func (l *Leader) tickParts() {
 
 // IsForAnyPart guesses whether c comes here only because a gateway has chosen this part of a wide bag.
 func (l *Leader) IsForAnyPart(c *kernel.Call) bool {
-	if !l.Machine.HasWideBags() {
+	if !l.Machine.Spans.HasWideBags() {
 		return false
 	}
 	switch asked := c.Command.(type) {
@@ -85,7 +85,7 @@ func (l *Leader) IsForAnyPart(c *kernel.Call) bool {
 			return asked.WantStock
 		}
 		claim := l.Machine.ClaimIn(c.Space, asked.Claims[0])
-		return claim != nil && l.Machine.IsOfWideBag(claim.Bag())
+		return claim != nil && l.Machine.Spans.IsOfWideBag(claim.Bag())
 	case *command.Out, *command.Take:
 		return c.Request().Attempt > 0
 	case *command.Update, *command.Deliver, *command.Read, *command.BagVersions, *command.Queue:

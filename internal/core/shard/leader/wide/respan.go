@@ -19,7 +19,7 @@ func (l *Leader) FollowRecovery() {
 		return
 	}
 	base := catalog.Base(view.Version)
-	if base == 0 || base == l.Machine.Respanned() {
+	if base == 0 || base == l.Machine.Spans.Respanned() {
 		return
 	}
 	respan := &command.Respan{Base: base, Shards: view.Shards}
@@ -34,7 +34,7 @@ func (l *Leader) FollowRecovery() {
 }
 
 func (l *Leader) respanned(*kernel.Call, command.Outcome) {
-	for _, space := range l.Machine.WideSpaces() {
+	for _, space := range l.Machine.Spans.WideSpaces() {
 		l.needs.TurnAwayDirected(space)
 		l.SendOrders(space)
 	}

@@ -41,14 +41,14 @@ const listAgain = time.Second
 
 // Start repeats the orders to all parts, since an earlier leader's may not have arrived.
 func (l *Leader) Start() {
-	for _, space := range l.Machine.WideSpaces() {
+	for _, space := range l.Machine.Spans.WideSpaces() {
 		l.SendOrders(space)
 	}
 }
 
 // Stop withdraws the calls to parts and homes.
 func (l *Leader) Stop() {
-	for _, space := range l.Machine.WideSpaces() {
+	for _, space := range l.Machine.Spans.WideSpaces() {
 		l.eachListed(space, func(id partID, _ command.Listed) { l.withdrawOrder(id) })
 	}
 	for _, u := range l.parts.undos {
@@ -63,7 +63,7 @@ func (l *Leader) ForgetSpans(space uint64) {
 }
 
 func (l *Leader) eachListed(space uint64, visit func(partID, command.Listed)) {
-	for _, span := range l.Machine.WideBags(space) {
+	for _, span := range l.Machine.Spans.WideBags(space) {
 		bag := kernel.KeyOf(command.Bag{Space: space, Signature: span.Signature})
 		for _, part := range span.Parts {
 			visit(partID{bag, part.Shard}, part)
@@ -82,12 +82,12 @@ func (l *Leader) withdrawOrder(id partID) {
 // An order to drain waits for a Try that may need the part, which might otherwise close before each one.
 func (l *Leader) SendOrders(space uint64) {
 	l.eachListed(space, func(id partID, part command.Listed) {
-		if l.spans.orders[id].epoch == part.Epoch || part.Order == command.Drain && l.Machine.MayEnter(id.bag, id.shard) {
+		if l.spans.orders[id].epoch == part.Epoch || part.Order == command.Drain && l.Machine.Updates.MayEnter(id.bag, id.shard) {
 			return
 		}
 		l.withdrawOrder(id)
 		bag := kernel.BagOf(id.bag)
-		call := l.Links.Call(id.shard, l.Machine.Order(bag, part), func(a *command.Answer) {
+		call := l.Links.Call(id.shard, l.Machine.Spans.Order(bag, part), func(a *command.Answer) {
 			if part.Order == command.Drain && a.Outcome.Status == command.Done && !l.Deposed {
 				l.ProposeOwn(&command.Unlist{Bag: bag, Shard: id.shard, Epoch: part.Epoch})
 			}
@@ -143,8 +143,8 @@ func (l *Leader) isListed(bag command.Bag) bool {
 }
 
 func (l *Leader) askForListings() {
-	for _, space := range l.Machine.WideSpaces() {
-		for _, span := range l.Machine.WideBags(space) {
+	for _, space := range l.Machine.Spans.WideSpaces() {
+		for _, span := range l.Machine.Spans.WideBags(space) {
 			bag := command.Bag{Space: space, Signature: span.Signature}
 			if !l.isListed(bag) && l.Now() >= l.spans.listAt[kernel.KeyOf(bag)] && l.Links.View().Width(space, span.Signature) != admin.Ordered {
 				l.spans.listAt[kernel.KeyOf(bag)] = l.Now() + listAgain
@@ -185,10 +185,10 @@ func (l *Leader) answersWatcher(c *kernel.Call) bool {
 		c.Answer(command.Outcome{Status: command.Cancelled})
 	case l.Machine.Dropped(c.Space):
 		c.Answer(command.SpaceDropped())
-	case asked.Wait && asked.Epoch == l.Machine.Epoch(c.Space):
+	case asked.Wait && asked.Epoch == l.Machine.Spans.Epoch(c.Space):
 		return false
 	default:
-		c.Reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Wide: &command.WideAnswer{Bags: l.Machine.WideBags(c.Space)}})
+		c.Reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Wide: &command.WideAnswer{Bags: l.Machine.Spans.WideBags(c.Space)}})
 	}
 	return true
 }

@@ -34,7 +34,7 @@ func (l *Leader) undoApplied(c *kernel.Call, outcome command.Outcome) {
 // followUndos logs again the undos that have their parts, and asks for those that the others lack.
 func (l *Leader) followUndos() {
 	l.parts.undos = slices.DeleteFunc(l.parts.undos, func(u *waitingUndo) bool {
-		key := l.Machine.ClosedPartOf(u.call.Command.(*command.Undo))
+		key := l.Machine.Requests.ClosedPartOf(u.call.Command.(*command.Undo))
 		if key == "" {
 			l.stopAsking(u)
 			l.Propose(u.call)
@@ -44,7 +44,7 @@ func (l *Leader) followUndos() {
 			bag := kernel.BagOf(key)
 			l.stopAsking(u)
 			u.askAt = l.Now() + askAgain
-			u.asking = l.Links.Call(l.Machine.Part(bag.Space, bag.Signature).Home, &command.PartReport{Bag: bag, Shard: l.Shard, NeedsPart: true}, nil)
+			u.asking = l.Links.Call(l.Machine.Spans.Part(bag.Space, bag.Signature).Home, &command.PartReport{Bag: bag, Shard: l.Shard, NeedsPart: true}, nil)
 		}
 		return false
 	})

@@ -184,7 +184,7 @@ func (l *Leader) measurePaces() {
 	w, least := &l.widening, l.rules.jobs
 	before := w.paces
 	w.paces = map[store.BagKey]pace{}
-	for bag, finished := range l.Machine.Finished() {
+	for bag, finished := range l.Machine.Tallies.Finished() {
 		if last, isKnown := before[bag]; isKnown && finished >= last.finished+least {
 			w.paces[bag] = pace{last.streak + (finished-last.finished)/least, finished}
 		} else if finished >= least {
@@ -198,7 +198,7 @@ func (l *Leader) measurePaces() {
 			jobs += min(tuples, cmp.Or(w.jobsFrom[part], w.jobsFromBefore[part]))
 		}
 		if jobs >= least {
-			w.paces[bag] = pace{before[bag].streak + jobs/least, l.Machine.FinishedIn(bag)}
+			w.paces[bag] = pace{before[bag].streak + jobs/least, l.Machine.Tallies.FinishedIn(bag)}
 		}
 	}
 }
@@ -208,7 +208,7 @@ func (l *Leader) judge(key store.BagKey, in *inflow) {
 	bag := kernel.BagOf(key)
 	opened := l.openParts(bag)
 	isLarge, isBusy := l.Machine.Size(key) >= l.rules.tuples, l.widening.paces[key].streak >= busyPeriods
-	if len(opened) == 0 && (!isLarge && !isBusy || l.Machine.WasUpdated(key)) || !l.mayWiden(bag) {
+	if len(opened) == 0 && (!isLarge && !isBusy || l.Machine.Updates.WasUpdated(key)) || !l.mayWiden(bag) {
 		return
 	}
 	shards := slices.Sorted(maps.Keys(in.fromShards))
@@ -229,7 +229,7 @@ func (l *Leader) judge(key store.BagKey, in *inflow) {
 // mayWiden reports whether this leader decides the bag's width, and is not waiting to give it parts.
 func (l *Leader) mayWiden(bag command.Bag) bool {
 	view := l.Links.View()
-	isWide := l.Machine.Span(bag.Space, bag.Signature) != nil
+	isWide := l.Machine.Spans.Span(bag.Space, bag.Signature) != nil
 	return view.Width(bag.Space, bag.Signature) != admin.Ordered && len(bag.Signature) <= limits.WideSignatureBytes &&
 		(isWide || len(view.Listings(bag.Space)) < limits.SpaceBags/2) && l.IsHomeOf(bag) && !l.isOpening(bag)
 }
@@ -255,9 +255,9 @@ func (l *Leader) shardsOfOtherNodes(those []uint32) (shards []uint32) {
 
 func (l *Leader) reportIdleParts() {
 	emptySince := map[store.BagKey]time.Duration{}
-	for _, key := range l.Machine.Parts() {
+	for _, key := range l.Machine.Spans.Parts() {
 		bag := kernel.BagOf(key)
-		part := l.Machine.Part(bag.Space, bag.Signature)
+		part := l.Machine.Spans.Part(bag.Space, bag.Signature)
 		if part.Order != command.Open || !l.Machine.IsEmpty(key) {
 			continue
 		}

@@ -47,7 +47,7 @@ func (l *Leader) followChoices() {
 
 // openParts returns the shards that have been ordered to store a bag's new tuples, in rising order.
 func (l *Leader) openParts(bag command.Bag) (shards []uint32) {
-	if span := l.Machine.Span(bag.Space, bag.Signature); span != nil {
+	if span := l.Machine.Spans.Span(bag.Space, bag.Signature); span != nil {
 		for _, part := range span.Parts {
 			if part.Order == command.Open {
 				shards = append(shards, part.Shard)
@@ -65,7 +65,7 @@ func (l *Leader) open(bag command.Bag, shards []uint32) {
 		return isOpen || shard == l.Shard
 	})
 	enlist := l.NewCall(&command.Enlist{Bag: bag, Shards: shards, Order: command.Open})
-	if l.Machine.Span(bag.Space, bag.Signature) == nil {
+	if l.Machine.Spans.Span(bag.Space, bag.Signature) == nil {
 		l.ProposeOwn(&command.Widen{Bag: bag})
 	}
 	if len(shards) > 0 {

@@ -20,26 +20,26 @@ func (st *State) NoteTaker(c *command.Take) {
 	}
 }
 
-// TakerOf returns the slot under which a take's reports wait.
-func TakerOf(take *command.Request) Taker {
+// takerOf returns the slot under which a take's reports wait.
+func takerOf(take *command.Request) Taker {
 	id := take.TakeID()
 	return Taker{id.Client, id.Slot}
 }
 
 func (st *State) holdForUndo(take *command.Request, report base.Posted) {
-	slot := TakerOf(take)
+	slot := takerOf(take)
 	st.taken[slot] = TakenRecord{Slot: slot, Seq: take.TakeID().Seq, Reports: append(st.taken[slot].Reports, report)}
 }
 
-// FreeReports has the reports of a slot's last take sent at the end of this command.
-func (st *State) FreeReports(slot Taker) {
+// freeReports has the reports of a slot's last take sent at the end of this command.
+func (st *State) freeReports(slot Taker) {
 	if taken, ok := st.taken[slot]; ok {
 		st.due = append(st.due, taken.Reports...)
 		delete(st.taken, slot)
 	}
 }
 
-// SendFreedReports sends those that FreeReports has let go.
+// SendFreedReports sends those that freeReports has let go.
 func (st *State) SendFreedReports() {
 	for _, report := range st.due {
 		st.sendReport(report)
@@ -47,17 +47,17 @@ func (st *State) SendFreedReports() {
 	st.due = nil
 }
 
-// FreeAllReports is FreeReports for every slot.
+// FreeAllReports is freeReports for every slot.
 func (st *State) FreeAllReports() {
 	for _, taken := range st.takenInOrder() {
-		st.FreeReports(taken.Slot)
+		st.freeReports(taken.Slot)
 	}
 }
 
 // ReportTaken frees the reports of a take that will not be undone.
 func (st *State) ReportTaken(c *command.ReportTaken) {
 	if slot := (Taker{c.Take.Client, c.Take.Slot}); st.taken[slot].Seq == c.Take.Seq {
-		st.FreeReports(slot)
+		st.freeReports(slot)
 	}
 }
 
@@ -78,3 +78,9 @@ func (st *State) takenInOrder() []TakenRecord {
 		return cmp.Or(cmp.Compare(a.Slot.Client, b.Slot.Client), cmp.Compare(a.Slot.Slot, b.Slot.Slot))
 	})
 }
+
+// FreeReportsOf is freeReports for a slot whose record is changing.
+func (st *State) FreeReportsOf(client uint64, slot uint32) { st.freeReports(Taker{client, slot}) }
+
+// FreeReportsOfTake is freeReports for a named take that has been acknowledged or undone.
+func (st *State) FreeReportsOfTake(take *command.Request) { st.freeReports(takerOf(take)) }

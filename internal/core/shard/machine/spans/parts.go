@@ -105,3 +105,6 @@ func (st *State) LacksPart(bag store.BagKey) bool {
 	part := st.parts[bag.Plain()]
 	return part.IsClosed || part.Epoch <= st.respanned
 }
+
+// IsClosed reports whether this shard has had a part of a plain bag, which has drained.
+func (st *State) IsClosed(bag store.BagKey) bool { return st.parts[bag].IsClosed }

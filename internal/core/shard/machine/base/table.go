@@ -1,14 +1,14 @@
-package machine
+package base
 
 import (
 	"hash/maphash"
 	"iter"
 )
 
-// table is a hash table with linear probing. With thousands of clients, every look-up
+// Table is a hash table with linear probing. With thousands of clients, every look-up
 // misses the cache twice. A Go map takes those misses one after another, but here the place
-// of a key follows from its hash alone, so the misses of a batch can overlap: see getAll.
-type table[K comparable, V any] struct {
+// of a key follows from its hash alone, so the misses of a batch can overlap: see GetAll.
+type Table[K comparable, V any] struct {
 	cells []cell[K, V] // a power of two, at most half of them in use
 	count int
 	hash  func(K) uint64
@@ -22,34 +22,35 @@ type cell[K comparable, V any] struct {
 // tableSeed keeps clients, who choose their own IDs, from making them collide.
 var tableSeed = maphash.Comparable(maphash.MakeSeed(), 0) | 1
 
-// scramble is the hash of a number.
-func scramble(n uint64) uint64 {
+// Scramble is the hash of a number.
+func Scramble(n uint64) uint64 {
 	n *= tableSeed
 	return (n ^ n>>32) * 0x9e3779b97f4a7c15 >> 24
 }
 
 const leastCells = 8
 
-func newTable[K comparable, V any](hash func(K) uint64) table[K, V] {
-	return table[K, V]{cells: make([]cell[K, V], leastCells), hash: hash}
+// NewTable returns an empty table.
+func NewTable[K comparable, V any](hash func(K) uint64) Table[K, V] {
+	return Table[K, V]{cells: make([]cell[K, V], leastCells), hash: hash}
 }
 
-func (t *table[K, V]) wrap(i uint64) uint64 { return i & uint64(len(t.cells)-1) }
+func (t *Table[K, V]) wrap(i uint64) uint64 { return i & uint64(len(t.cells)-1) }
 
-// getAll is get for several keys. It first reads their places without a branch.
-func (t *table[K, V]) getAll(keys []K, values []*V) {
+// GetAll is Get for several keys. It first reads their places without a branch.
+func (t *Table[K, V]) GetAll(keys []K, values []*V) {
 	for i, key := range keys {
 		values[i] = t.cells[t.wrap(t.hash(key))].value
 	}
 	for i, key := range keys {
 		if values[i] != nil {
-			values[i] = t.get(key)
+			values[i] = t.Get(key)
 		}
 	}
 }
 
 // find returns the place of a key, or the free one where it belongs.
-func (t *table[K, V]) find(key K) uint64 {
+func (t *Table[K, V]) find(key K) uint64 {
 	i := t.wrap(t.hash(key))
 	for t.cells[i].value != nil && t.cells[i].key != key {
 		i = t.wrap(i + 1)
@@ -57,9 +58,11 @@ func (t *table[K, V]) find(key K) uint64 {
 	return i
 }
 
-func (t *table[K, V]) get(key K) *V { return t.cells[t.find(key)].value }
+// Get returns nil if the key is missing.
+func (t *Table[K, V]) Get(key K) *V { return t.cells[t.find(key)].value }
 
-func (t *table[K, V]) put(key K, value *V) {
+// Put adds or replaces a value, which must not be nil.
+func (t *Table[K, V]) Put(key K, value *V) {
 	i := t.find(key)
 	if t.cells[i].value == nil {
 		t.count++
@@ -70,7 +73,8 @@ func (t *table[K, V]) put(key K, value *V) {
 	}
 }
 
-func (t *table[K, V]) delete(key K) {
+// Delete removes a key if it is there.
+func (t *Table[K, V]) Delete(key K) {
 	hole := t.find(key)
 	if t.cells[hole].value == nil {
 		return
@@ -88,7 +92,7 @@ func (t *table[K, V]) delete(key K) {
 	}
 }
 
-func (t *table[K, V]) resize(size int) {
+func (t *Table[K, V]) resize(size int) {
 	old := t.cells
 	t.cells = make([]cell[K, V], size)
 	for _, c := range old {
@@ -98,8 +102,8 @@ func (t *table[K, V]) resize(size int) {
 	}
 }
 
-// values yields in no fixed order. The table must not change meanwhile.
-func (t *table[K, V]) values() iter.Seq[*V] {
+// Values yields in no fixed order. The table must not change meanwhile.
+func (t *Table[K, V]) Values() iter.Seq[*V] {
 	return func(yield func(*V) bool) {
 		for _, c := range t.cells {
 			if c.value != nil && !yield(c.value) {
@@ -108,3 +112,9 @@ func (t *table[K, V]) values() iter.Seq[*V] {
 		}
 	}
 }
+
+// Len is the number of keys.
+func (t *Table[K, V]) Len() int { return t.count }
+
+// PrefetchAtOnce is the most records or claims that are brought into the cache together.
+const PrefetchAtOnce = 64

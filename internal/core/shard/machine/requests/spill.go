@@ -1,4 +1,4 @@
-package machine
+package requests
 
 import (
 	"slices"
@@ -23,17 +23,21 @@ import (
 // slotRecordBytes is about what a record takes in memory without its tuples, with its share of the table.
 const slotRecordBytes = 320
 
-func (g *generation) space() uint64 { return 1<<63 | g.Began }
+// Space is the ID under which the store has the generation's records.
+func (g *Generation) Space() uint64 { return 1<<63 | g.Began }
 
 // RecordBytes is about how much memory the records of requests take.
-func (m *Machine) RecordBytes() int { return m.slots.count*slotRecordBytes + m.answerBytes }
+func (st *State) RecordBytes() int {
+	return st.slots.Len()*slotRecordBytes + st.answerBytes
+}
 
 // RecordCount is how many records of requests are in memory.
-func (m *Machine) RecordCount() int { return m.slots.count }
+func (st *State) RecordCount() int { return st.slots.Len() }
 
-func (m *Machine) spill(c *command.Spill) {
-	var leaving []*slotRecord
-	for record := range m.slots.values() {
+// Spill moves some idle slots' records from memory to the newest generation.
+func (st *State) Spill(c *command.Spill) {
+	var leaving []*Record
+	for record := range st.slots.Values() {
 		// Every client's ID is odd.
 		if record.Seen < c.Before && (record.Client>>1+uint64(record.Slot))%uint64(c.Parts) == uint64(c.Part) {
 			leaving = append(leaving, record)
@@ -42,82 +46,82 @@ func (m *Machine) spill(c *command.Spill) {
 	if len(leaving) == 0 {
 		return
 	}
-	g := m.openGeneration()
+	g := st.openGeneration()
 	for _, record := range leaving {
-		m.joinRows(record)
+		st.joinRows(record)
 		g.Stamp, g.Seen = max(g.Stamp, record.Stamp), max(g.Seen, record.Seen)
 		g.Records, g.Bytes = g.Records+1, g.Bytes+record.Outcome.Msgsize()
-		if m.Version() >= wire.Version3 && len(record.Outcome.Tuples) >= largeAnswerBytes {
-			m.dropEarlierCopies(record)
+		if st.Version() >= wire.Version3 && len(record.Outcome.Tuples) >= LargeAnswerBytes {
+			st.dropEarlierCopies(record)
 		}
-		m.store.Put(g.space(), record.id().key(), m.Encode(m.shelve(g, record)))
-		m.removeSlotRecord(record)
+		st.Store.Put(g.Space(), record.ID().Key(), st.Encode(st.shelve(g, record)))
+		st.removeSlotRecord(record)
 	}
 }
 
-// largeAnswerBytes is the size of answer from which a slot's earlier records are worth deleting.
-var largeAnswerBytes = threshold.Of(16<<10, 16)
+// LargeAnswerBytes is the size of answer from which a slot's earlier records are worth deleting.
+var LargeAnswerBytes = threshold.Of(16<<10, 16)
 
 // dropEarlierCopies keeps a collector that runs all day from leaving a batch in every generation.
-func (m *Machine) dropEarlierCopies(latest *slotRecord) {
-	for _, g := range m.ledger.spilled[:len(m.ledger.spilled)-1] {
-		m.store.Delete(g.space(), latest.id().key())
-		m.store.Delete(g.shelf(latest.Space), latest.id().key())
+func (st *State) dropEarlierCopies(latest *Record) {
+	for _, g := range st.spilled[:len(st.spilled)-1] {
+		st.Store.Delete(g.Space(), latest.ID().Key())
+		st.Store.Delete(g.Shelf(latest.Space), latest.ID().Key())
 	}
 }
 
 // freeShelved is for a slot whose latest record is in memory again.
-func (m *Machine) freeShelved(id slotID) {
-	for _, g := range m.ledger.spilled {
-		if record := m.recordIn(&g, id); record != nil {
-			m.store.Delete(g.space(), id.key())
-			m.store.Free(g.shelf(record.Space), id.key())
+func (st *State) freeShelved(id SlotID) {
+	for _, g := range st.spilled {
+		if record := st.recordIn(&g, id); record != nil {
+			st.Store.Delete(g.Space(), id.Key())
+			st.Store.Free(g.Shelf(record.Space), id.Key())
 		}
 	}
 }
 
 // openGeneration returns the newest generation, which it first starts if that is due.
-func (m *Machine) openGeneration() *generation {
-	spilled := &m.ledger.spilled
-	if n := len(*spilled); n == 0 || m.Stamp >= (*spilled)[n-1].Began+uint64(limits.CrowdedRecordAge.Milliseconds()) {
-		*spilled = append(*spilled, generation{Began: m.Stamp})
+func (st *State) openGeneration() *Generation {
+	spilled := &st.spilled
+	if n := len(*spilled); n == 0 || st.Stamp >= (*spilled)[n-1].Began+uint64(limits.CrowdedRecordAge.Milliseconds()) {
+		*spilled = append(*spilled, Generation{Began: st.Stamp})
 	}
 	return &(*spilled)[len(*spilled)-1]
 }
 
 // spilledRecord returns the latest record of c's slot that c may be a retry of, or nil.
-func (m *Machine) spilledRecord(c *command.Request) *slotRecord {
-	for _, g := range slices.Backward(m.ledger.spilled) {
+func (st *State) spilledRecord(c *command.Request) *Record {
+	for _, g := range slices.Backward(st.spilled) {
 		if c.Stamp > g.Stamp {
 			continue
 		}
-		if record := m.recordIn(&g, slotOf(c)); record != nil {
-			return m.unshelve(&g, record)
+		if record := st.recordIn(&g, SlotOf(c)); record != nil {
+			return st.unshelve(&g, record)
 		}
 	}
 	return nil
 }
 
 // recordIn returns a slot's record in one generation, without the tuples that are on a shelf, or nil.
-func (m *Machine) recordIn(g *generation, id slotID) *slotRecord { return m.readSpilled(g.space(), id) }
+func (st *State) recordIn(g *Generation, id SlotID) *Record { return st.readSpilled(g.Space(), id) }
 
-func (m *Machine) readSpilled(space uint64, id slotID) *slotRecord {
-	value, ok := m.store.Get(space, id.key())
+func (st *State) readSpilled(space uint64, id SlotID) *Record {
+	value, ok := st.Store.Get(space, id.Key())
 	if !ok {
 		return nil
 	}
-	record := &slotRecord{spilled: true}
+	record := &Record{spilled: true}
 	base.Decode(value, record)
 	return record
 }
 
 // forgetSpilled reports whether no generation is left.
-func (m *Machine) forgetSpilled(before uint64) (all bool) {
-	spilled := &m.ledger.spilled
+func (st *State) forgetSpilled(before uint64) (all bool) {
+	spilled := &st.spilled
 	for len(*spilled) > 0 && (*spilled)[0].Seen < before {
-		m.ledger.floor = max(m.ledger.floor, (*spilled)[0].Stamp, 1)
-		m.dropShelves(&(*spilled)[0])
-		m.store.DropSpace((*spilled)[0].space())
+		st.floor = max(st.floor, (*spilled)[0].Stamp, 1)
+		st.dropShelves(&(*spilled)[0])
+		st.Store.DropSpace((*spilled)[0].Space())
 		*spilled = (*spilled)[1:]
 	}
 	return len(*spilled) == 0

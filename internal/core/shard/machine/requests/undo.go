@@ -1,11 +1,10 @@
-package machine
+package requests
 
 import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/machine/base"
-	"github.com/shardline/shardline/internal/core/shard/machine/groups"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -15,14 +14,14 @@ import (
 // again and replaces that record. So an undo runs once, a late copy of the take removes nothing, and
 // there is no reason to refuse one: the shard holds no more afterwards than before.
 
-// undo answers with the number of tuples that it has stored. It stays undecided while one of them has a ClosedPartOf.
-func (m *Machine) undo(c *command.Undo) command.Outcome {
-	if m.isOfDrain(&c.Request) {
-		return m.undoNamed(c)
+// Undo answers with the number of tuples that it has stored. It stays undecided while one of them has a ClosedPartOf.
+func (st *State) Undo(c *command.Undo) command.Outcome {
+	if st.IsOfDrain(&c.Request) {
+		return st.undoNamed(c)
 	}
-	outcome, record := m.decided(&c.Request)
+	outcome, record := st.Lookup(&c.Request)
 	switch {
-	case record == nil && outcome.Status == command.Refused && m.hasGoneOn(&c.Request):
+	case record == nil && outcome.Status == command.Refused && st.hasGoneOn(&c.Request):
 		return command.Outcome{Status: command.Done}
 	case outcome.Status != command.Undecided:
 		return outcome
@@ -32,31 +31,31 @@ func (m *Machine) undo(c *command.Undo) command.Outcome {
 		if record.Space != c.Space {
 			return base.Mismatch()
 		}
-		if m.ClosedPartOf(c) != "" {
+		if st.ClosedPartOf(c) != "" {
 			return command.Outcome{}
 		}
-		m.joinRows(record)
+		st.joinRows(record)
 		if isClaim := record.Outcome.Secret != 0; !isClaim {
-			outcome.Count = m.restore(c.Space, &record.Outcome, c.Kept)
+			outcome.Count = st.restore(c.Space, &record.Outcome, c.Kept)
 		}
 	}
-	m.recordSlot(&c.Request, record, &outcome)
+	st.recordSlot(&c.Request, record, &outcome)
 	return outcome
 }
 
-// isOfDrain picks out the only named takes that can be undone.
-func (m *Machine) isOfDrain(c *command.Request) bool {
-	return wire.DrainOf(c.Name) != "" && m.Version() >= wire.Version5
+// IsOfDrain picks out the only named takes that can be undone.
+func (st *State) IsOfDrain(c *command.Request) bool {
+	return wire.DrainOf(c.Name) != "" && st.Version() >= wire.Version5
 }
 
 // undoNamed leaves the record of a take that found nothing.
-func (m *Machine) undoNamed(c *command.Undo) command.Outcome {
-	taken := m.named(namePrefix, &c.Request)
+func (st *State) undoNamed(c *command.Undo) command.Outcome {
+	taken := st.named(NamePrefix, &c.Request)
 	switch {
-	case m.Dropped(c.Space):
+	case st.Dropped(c.Space):
 		return command.SpaceDropped()
 	case taken.Status == command.Undecided || taken.Status == command.Missed:
-		if later := m.afterAttempts(&c.Request); later.Status != command.Undecided {
+		if later := st.afterAttempts(&c.Request); later.Status != command.Undecided {
 			return later
 		}
 		return base.Mismatch()
@@ -64,38 +63,38 @@ func (m *Machine) undoNamed(c *command.Undo) command.Outcome {
 		return taken
 	case taken.IsCopy || taken.Secret != 0:
 		return base.Mismatch()
-	case m.ClosedPartOf(c) != "":
+	case st.ClosedPartOf(c) != "":
 		return command.Outcome{}
 	}
-	m.uncountKept(c.Space, &taken)
+	st.uncountKept(c.Space, &taken)
 	taken.Tuples = slices.Clone(taken.Rows())
-	count := m.restore(c.Space, &taken, 0)
-	m.store.Shrink(c.Space, namePrefix+c.Name, m.Encode(&namedRecord{c.Digest, command.Outcome{Status: command.None}}))
-	m.Groups.FreeReports(groups.TakerOf(&c.Request))
+	count := st.restore(c.Space, &taken, 0)
+	st.Store.Shrink(c.Space, NamePrefix+c.Name, st.Encode(&namedRecord{c.Digest, command.Outcome{Status: command.None}}))
+	st.groups.FreeReportsOfTake(&c.Request)
 	return command.Outcome{Status: command.Done, Count: count}
 }
 
 // rowsToUndo returns all that the take has removed.
-func (m *Machine) rowsToUndo(c *command.Undo) []byte {
-	if m.isOfDrain(&c.Request) {
-		taken := m.named(namePrefix, &c.Request)
+func (st *State) rowsToUndo(c *command.Undo) []byte {
+	if st.IsOfDrain(&c.Request) {
+		taken := st.named(NamePrefix, &c.Request)
 		return taken.Rows()
 	}
-	record := m.slotRecordOf(&c.Request)
+	record := st.slotRecordOf(&c.Request)
 	if record == nil || record.Seq+1 != c.Seq || record.Outcome.Secret != 0 {
 		return nil
 	}
-	m.joinRows(record)
+	st.joinRows(record)
 	return record.Outcome.Tuples
 }
 
 // ClosedPartOf returns a bag whose part here has closed, and to which an undo would return a tuple, or "".
-func (m *Machine) ClosedPartOf(c *command.Undo) store.BagKey {
-	if !m.Spans.HasParts() {
+func (st *State) ClosedPartOf(c *command.Undo) store.BagKey {
+	if !st.spans.HasParts() {
 		return ""
 	}
-	for index, rest := uint32(0), m.rowsToUndo(c); len(rest) > 0; index++ {
-		if bag := m.BagOf(c.Space, wire.Waiting, rest); index >= c.Kept && m.Spans.Part(c.Space, bag.Signature()).IsClosed {
+	for index, rest := uint32(0), st.rowsToUndo(c); len(rest) > 0; index++ {
+		if bag := st.BagOf(c.Space, wire.Waiting, rest); index >= c.Kept && st.spans.IsClosed(bag) {
 			return bag
 		}
 		_, rest = tuple.Cut(rest)
@@ -104,27 +103,27 @@ func (m *Machine) ClosedPartOf(c *command.Undo) store.BagKey {
 }
 
 // hasGoneOn reports whether c's slot has had a later request, which a client sends only once c is decided.
-func (m *Machine) hasGoneOn(c *command.Request) bool {
-	record := m.slotRecordOf(c)
+func (st *State) hasGoneOn(c *command.Request) bool {
+	record := st.slotRecordOf(c)
 	return record != nil && record.Seq > c.Seq
 }
 
 // restore stores a take's tuples again, all but the first `kept`, with their priority and notes.
-func (m *Machine) restore(space uint64, taken *command.Outcome, kept uint32) (restored uint64) {
+func (st *State) restore(space uint64, taken *command.Outcome, kept uint32) (restored uint64) {
 	rest, notes, index := taken.Tuples, taken.Notes, uint32(0)
 	for ; index < kept && len(rest) > 0; index++ {
 		_, rest = tuple.Cut(rest)
 	}
 	for len(rest) > 0 {
-		bag, run, first := m.BagOf(space, wire.Waiting.At(taken.Priority), rest), command.Outcome{Tuples: rest}, index
-		for ; len(rest) > 0 && m.BagOf(space, wire.Waiting.At(taken.Priority), rest) == bag; index++ {
+		bag, run, first := st.BagOf(space, wire.Waiting.At(taken.Priority), rest), command.Outcome{Tuples: rest}, index
+		for ; len(rest) > 0 && st.BagOf(space, wire.Waiting.At(taken.Priority), rest) == bag; index++ {
 			_, rest = tuple.Cut(rest)
 		}
 		run.Tuples, run.Count = run.Tuples[:len(run.Tuples)-len(rest)], uint64(index-first)
 		for ; len(notes) > 0 && notes[0].Index < index; notes = notes[1:] {
 			note := notes[0]
 			note.Saved = nil // It went with the take.
-			if m.Version() < wire.Version5 {
+			if st.Version() < wire.Version5 {
 				note = note.WithoutGroup()
 			}
 			if note.Index >= first && note != (wire.Note{Index: note.Index}) {
@@ -132,8 +131,8 @@ func (m *Machine) restore(space uint64, taken *command.Outcome, kept uint32) (re
 				run.Notes = append(run.Notes, note)
 			}
 		}
-		m.insertHaul(bag, &run)
-		m.Tallies.UntallyRemoval(bag, run.Count)
+		st.kernel.InsertHaul(bag, &run)
+		st.tallies.UntallyRemoval(bag, run.Count)
 		restored += run.Count
 	}
 	return restored

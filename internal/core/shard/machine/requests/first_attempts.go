@@ -1,4 +1,4 @@
-package machine
+package requests
 
 import (
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -12,14 +12,15 @@ import (
 var wide = command.Outcome{Status: command.Wide}
 
 // Verdict is Decided for a request's command, or Wide if that is an attempt 0 which will never run.
-func (m *Machine) Verdict(c command.Command) command.Outcome {
-	outcome, _ := m.verdict(c, command.RequestOf(c))
+func (st *State) Verdict(c command.Command) command.Outcome {
+	outcome, _ := st.LookupCommand(c, command.RequestOf(c))
 	return outcome
 }
 
-func (m *Machine) verdict(c command.Command, r *command.Request) (command.Outcome, *slotRecord) {
-	outcome, record := m.decided(r)
-	if r.Attempt > 0 || m.Spans.Epoch(r.Space) == 0 {
+// LookupCommand is Verdict, and also returns the record that KeepOutcome needs.
+func (st *State) LookupCommand(c command.Command, r *command.Request) (command.Outcome, *Record) {
+	outcome, record := st.Lookup(r)
+	if r.Attempt > 0 || st.spans.Epoch(r.Space) == 0 {
 		return outcome, record
 	}
 	switch c := c.(type) {
@@ -27,7 +28,7 @@ func (m *Machine) verdict(c command.Command, r *command.Request) (command.Outcom
 		if c.IfNone == command.Once { // a step of a requeue, which has no attempts
 			return outcome, record
 		}
-		if outcome.Status == command.Undecided && m.Spans.IsWide(c.Space, c.Area, c.Pattern) {
+		if outcome.Status == command.Undecided && st.spans.IsWide(c.Space, c.Area, c.Pattern) {
 			return wide, nil
 		}
 	case *command.Out, *command.Close:
@@ -38,7 +39,7 @@ func (m *Machine) verdict(c command.Command, r *command.Request) (command.Outcom
 		return wide, nil
 	}
 	if outcome.Status == command.Undecided || outcome.Status == command.Missed {
-		if later := m.afterAttempts(r); later.Status != command.Undecided {
+		if later := st.afterAttempts(r); later.Status != command.Undecided {
 			return later, nil
 		}
 	}
@@ -46,11 +47,11 @@ func (m *Machine) verdict(c command.Command, r *command.Request) (command.Outcom
 }
 
 // afterAttempts is the answer to attempt 0 of a name that has a home record here. It is Undecided for any other request.
-func (m *Machine) afterAttempts(r *command.Request) command.Outcome {
-	if r.Name == "" || r.Attempt > 0 || m.Spans.Epoch(r.Space) == 0 {
+func (st *State) afterAttempts(r *command.Request) command.Outcome {
+	if r.Name == "" || r.Attempt > 0 || st.spans.Epoch(r.Space) == 0 {
 		return command.Outcome{}
 	}
-	home := m.named(homePrefix, r)
+	home := st.named(HomePrefix, r)
 	if home.Status == command.Undecided || errcode.Code(home.Code) == errcode.IDMismatch {
 		return home
 	}
@@ -58,11 +59,11 @@ func (m *Machine) afterAttempts(r *command.Request) command.Outcome {
 }
 
 // firstOutcome returns the outcome of a name's attempt 0, if a wide bag of the space may have run it here.
-func (m *Machine) firstOutcome(r *command.Request) command.Outcome {
-	if m.Spans.Epoch(r.Space) == 0 {
+func (st *State) firstOutcome(r *command.Request) command.Outcome {
+	if st.spans.Epoch(r.Space) == 0 {
 		return command.Outcome{}
 	}
-	outcome := m.named(namePrefix, r)
+	outcome := st.named(NamePrefix, r)
 	if outcome.Status == command.Undecided || outcome.Status == command.Missed {
 		return command.Outcome{}
 	}
@@ -70,18 +71,18 @@ func (m *Machine) firstOutcome(r *command.Request) command.Outcome {
 	return outcome
 }
 
-// redirect leaves its bar in the name's own record, which every attempt reads. So this shard need not be the home
+// Redirect leaves its bar in the name's own record, which every attempt reads. So this shard need not be the home
 // of a wide bag, as that of a group's last job may not be. models/wide_redirect.pml checks this.
-func (m *Machine) redirect(c *command.Redirect, d *command.Decision) command.Outcome {
-	if m.Dropped(c.Space) {
+func (st *State) Redirect(c *command.Redirect, d *command.Decision) command.Outcome {
+	if st.Dropped(c.Space) {
 		return command.SpaceDropped()
 	}
-	if status := m.named(namePrefix, &c.Request).Status; status != command.Undecided && status != command.Wide {
+	if status := st.named(NamePrefix, &c.Request).Status; status != command.Undecided && status != command.Wide {
 		return command.Outcome{Status: command.Done, Directed: true}
 	}
-	home := m.advance(&command.Advance{Request: c.Request, Shard: c.Shard}, d)
+	home := st.Advance(&command.Advance{Request: c.Request, Shard: c.Shard}, d)
 	if home.Status == command.Done && home.Attempt == c.Attempt+1 {
-		m.putNamed(namePrefix, &c.Request, &command.Outcome{Status: command.Wide, Attempt: home.Attempt})
+		st.putNamed(NamePrefix, &c.Request, &command.Outcome{Status: command.Wide, Attempt: home.Attempt})
 	}
 	return home
 }

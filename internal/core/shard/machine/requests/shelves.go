@@ -1,4 +1,4 @@
-package machine
+package requests
 
 import (
 	"encoding/binary"
@@ -18,59 +18,61 @@ import (
 // which decides when it is forgotten, so all replicas must agree on the size.
 const freedBytes = 256
 
-// shelvedBytes is the size of answer from which a shelf frees much more than it costs.
-var shelvedBytes = threshold.Of(freedBytes, 16)
+// ShelvedBytes is the size of answer from which a shelf frees much more than it costs.
+var ShelvedBytes = threshold.Of(freedBytes, 16)
 
 // shelfPrefix lists, among a generation's records, the spaces for which it has a shelf.
 const shelfPrefix = "u"
 
-func (g *generation) shelf(space uint64) uint64 {
+// Shelf is the ID under which the store has the generation's large answers from one space.
+func (g *Generation) Shelf(space uint64) uint64 {
 	return 3<<62 | xxhash.Sum64(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, g.Began), space))>>2
 }
 
 // shelve returns what the generation itself should keep of a record.
-func (m *Machine) shelve(g *generation, record *slotRecord) *slotRecord {
-	if m.Version() < wire.Version3 || len(record.Outcome.Tuples) < shelvedBytes {
+func (st *State) shelve(g *Generation, record *Record) *Record {
+	if st.Version() < wire.Version3 || len(record.Outcome.Tuples) < ShelvedBytes {
 		return record
 	}
-	m.store.Put(g.shelf(record.Space), record.id().key(), m.Encode(record))
-	m.store.Put(g.space(), string(binary.BigEndian.AppendUint64([]byte(shelfPrefix), record.Space)), nil)
+	st.Store.Put(g.Shelf(record.Space), record.ID().Key(), st.Encode(record))
+	st.Store.Put(g.Space(), string(binary.BigEndian.AppendUint64([]byte(shelfPrefix), record.Space)), nil)
 	rest := *record
 	rest.Outcome = command.Outcome{Status: command.Done}
 	return &rest
 }
 
 // unshelve returns the whole of a generation's record. The shelf may instead have one of the slot's earlier requests.
-func (m *Machine) unshelve(g *generation, record *slotRecord) *slotRecord {
+func (st *State) unshelve(g *Generation, record *Record) *Record {
 	if record.Outcome.Status == command.Done && len(record.Outcome.Tuples) == 0 {
-		if whole := m.readSpilled(g.shelf(record.Space), record.id()); whole != nil && whole.Seq == record.Seq {
+		if whole := st.readSpilled(g.Shelf(record.Space), record.ID()); whole != nil && whole.Seq == record.Seq {
 			return whole
 		}
 	}
 	return record
 }
 
-func (m *Machine) dropShelves(g *generation) {
-	m.store.Records(g.space(), shelfPrefix, func(key string, _ []byte) {
-		m.store.DropSpace(g.shelf(binary.BigEndian.Uint64([]byte(key[len(shelfPrefix):]))))
+func (st *State) dropShelves(g *Generation) {
+	st.Store.Records(g.Space(), shelfPrefix, func(key string, _ []byte) {
+		st.Store.DropSpace(g.Shelf(binary.BigEndian.Uint64([]byte(key[len(shelfPrefix):]))))
 	})
 }
 
-// dropAnswers frees the tuples in the records of a space that is being dropped. No retry or undo can ask for them again.
-func (m *Machine) dropAnswers(space uint64) {
-	if m.Version() < wire.Version3 {
+// DropSpace frees the tuples in the records of a space that is being dropped. No retry or undo can ask for them again.
+func (st *State) DropSpace(space uint64) {
+	delete(st.kept, space)
+	if st.Version() < wire.Version3 {
 		return
 	}
-	for _, g := range m.ledger.spilled {
-		m.store.DropSpace(g.shelf(space))
+	for _, g := range st.spilled {
+		st.Store.DropSpace(g.Shelf(space))
 	}
-	var kept []*slotRecord
-	for record := range m.slots.values() {
+	var kept []*Record
+	for record := range st.slots.Values() {
 		if record.Space == space && record.answerBytes() >= freedBytes {
 			kept = append(kept, record)
 		}
 	}
 	for _, record := range kept {
-		m.replaceAnswer(record, command.SpaceDropped())
+		st.replaceAnswer(record, command.SpaceDropped())
 	}
 }
