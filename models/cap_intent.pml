@@ -1,4 +1,4 @@
-/* How a bag gets a cap (catalog/intents.go, leader/caps/cap_intents.go, machine/job_bags.go).
+/* How a bag gets a cap (catalog/intents.go, leader/caps/cap_intents.go, machine/caps/job_bags.go).
  *
  * Owners record intents to cap the bag, or choose to keep all its tuples, and then take no further part. The leader of the
  * bag's home has every shard log a bar, and tells the catalog whether all did. It may be replaced at any step, and the

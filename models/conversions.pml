@@ -1,4 +1,4 @@
-/* A field's first float makes floats of all the sums of a wide family, in steps (machine/conversions.go, leader/rounds/conversions.go).
+/* A field's first float makes floats of all the sums of a wide family, in steps (machine/updates/conversions.go, leader/rounds/conversions.go).
  *
  * The sums have two numeric fields, and so four bags. A bag's number has a bit for each float, and is also its place in a walk,
  * since an int sorts before a float. The sums are on one part, and each field's first float begins a conversion. A step looks at one

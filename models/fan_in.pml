@@ -1,6 +1,6 @@
 /*
  * Fan-in: a group's members are on one shard, their results on a second, and its last job on a third.
- * internal/core/shard/machine/fanin.go and reports.go are the code.
+ * internal/core/shard/machine/groups/fanin.go and reports.go are the code.
  *
  * Each shard is a linearizable log, and outboxes deliver once and in order. The last job and the
  * members are posted together, and arrive in any order. Members are claimed, finished, parked, requeued and cancelled.

@@ -1,4 +1,4 @@
-/* Pending updates of a wide bag that lack room under a quota go to the end of their queue (machine/resolve.go, leader/rounds/put_off.go).
+/* Pending updates of a wide bag that lack room under a quota go to the end of their queue (machine/updates/resolve.go, leader/rounds/put_off.go).
  *
  * Updates 0 and 1 are one client's and have one pattern. Update 2 is a finish's, which needs no room, and has another. A
  * round's finding is of any age, and names the home or the part. A PutOff has any numbers, since it may be applied late.

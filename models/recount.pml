@@ -1,6 +1,6 @@
 /*
  * Counting a group again after a recovery, while its members end and move between two shards. Its last job is on a third.
- * internal/core/shard/machine/recount.go is the code.
+ * internal/core/shard/machine/groups/recount.go is the code.
  *
  * Each shard is a linearizable log, and outboxes deliver once and in order. The last job's shard has just
  * begun, and set its count to zero. The others begin by themselves or on another's word.

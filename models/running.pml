@@ -1,6 +1,6 @@
 /*
  * Running messages: three finishes send a message each to the home of a wide bag, where any may have a pending update.
- * internal/core/shard/machine/running.go and leader/outbox/running.go are the code.
+ * internal/core/shard/machine/outbox/running.go and leader/outbox/running.go are the code.
  *
  * Sets of messages are bits. An answer has those that are stored and those of them that are running. Two answers may be on
  * their way, and come late, twice or out of order. The sender's leader logs what it knows, and a new leader starts from that.

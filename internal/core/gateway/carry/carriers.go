@@ -15,7 +15,7 @@ import (
 // carriers and the leader's own sender store each of them once.
 //
 // The same goes for a probe that waits for an overdue shipment, whose mover may be gone. If the target has no room
-// for the outbox, the probe's carrier brings only the messages that end shipments. See machine/shipments.go.
+// for the outbox, the probe's carrier brings only the messages that end shipments. See machine/moves/shipments.go.
 
 const (
 	// carrierRest is the pause after there was nothing to carry, or no room for it.

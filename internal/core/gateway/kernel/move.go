@@ -7,7 +7,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// A move is a take that never waits, and whose shard stores the tuples again. See machine/move.go.
+// A move is a take that never waits, and whose shard stores the tuples again. See machine/moves/move.go.
 
 // checkMove sets where a move's tuples go. The view has both spaces.
 func (r *Request) checkMove(view *topology.View) error {

@@ -7,7 +7,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// A move without Walk is one take. If it goes to another space, that is sent as a shipment (machine/shipments.go),
+// A move without Walk is one take. If it goes to another space, that is sent as a shipment (machine/moves/shipments.go),
 // and its "none" waits for the batches that earlier requests have left on their way there.
 
 // sendable returns the command that carries the request's take.

@@ -9,7 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// undo has a shard store again what its slot's previous request took. See machine/undo.go.
+// undo has a shard store again what its slot's previous request took. See machine/requests/undo.go.
 type undo struct {
 	kernel.Request
 	room    *Room

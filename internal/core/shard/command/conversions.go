@@ -2,7 +2,7 @@ package command
 
 import "github.com/shardline/shardline/internal/protocol/wire"
 
-// These make floats of a family's ints, and need cluster version 5. See machine/conversions.go.
+// These make floats of a family's ints, and need cluster version 5. See machine/updates/conversions.go.
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 

@@ -94,7 +94,7 @@ func (r *Request) TakeID() TakeID {
 // KeepTaken tells a leader that a taker is still connected, and has yet to confirm or undo its take.
 type KeepTaken struct{ Take TakeID }
 
-// Recount is logged by each leader after a recovery, with no Stage. With one, it is a message. See machine/recount.go.
+// Recount is logged by each leader after a recovery, with no Stage. With one, it is a message. See machine/groups/recount.go.
 type Recount struct {
 	// Base is that of the catalog's generation, and Shards is how many the cluster has.
 	Base   uint64

@@ -5,7 +5,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// These serve updates of wide bags, and need cluster version 4. Their Bag stands for its family. See machine/pending.go.
+// These serve updates of wide bags, and need cluster version 4. Their Bag stands for its family. See machine/updates/pending.go.
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 

@@ -1,7 +1,7 @@
 package command
 
 // A message is running while its receiver has stored it, and one of its updates is pending there. The answer to a Deliver
-// has the numbers of the sender's running messages as its Claims. These commands need cluster version 5. See machine/running.go.
+// has the numbers of the sender's running messages as its Claims. These commands need cluster version 5. See machine/outbox/running.go.
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 

@@ -2,7 +2,7 @@ package command
 
 import "github.com/shardline/shardline/internal/protocol/wire"
 
-// These need cluster version 3. See machine/shipments.go.
+// These need cluster version 3. See machine/moves/shipments.go.
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 

@@ -55,7 +55,7 @@ type Unlist struct {
 	Epoch uint64
 }
 
-// Respan is every shard's first command after a recovery. See machine/respan.go.
+// Respan is every shard's first command after a recovery. See machine/spans/respan.go.
 type Respan struct {
 	// Base is that of the catalog's generation. Epochs go on from it, so that none is used twice.
 	Base uint64

@@ -34,7 +34,7 @@ type Drop struct{ Space uint64 }
 // Version lets the commands after it be any that this cluster version allows.
 type Version struct{ Number uint32 }
 
-// Renumber is the first command after an accepted loss. See machine/losses.go.
+// Renumber is the first command after an accepted loss. See machine/outbox/losses.go.
 type Renumber struct{ Term uint64 }
 
 func (c *Drop) space() uint64 { return c.Space }

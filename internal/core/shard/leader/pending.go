@@ -7,7 +7,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// pendingCalls is what waits for the pending updates of wide bags (machine/pending.go).
+// pendingCalls is what waits for the pending updates of wide bags (machine/updates/pending.go).
 type pendingCalls struct {
 	pendingRoom
 	// requests are the calls whose request is pending. runs wait for messages that are running here.

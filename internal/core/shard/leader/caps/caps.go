@@ -10,7 +10,7 @@ import (
 )
 
 // A bag's cap goes from the catalog to its home, and from there to its parts with their orders. So a part that
-// opens has the cap that its home had when it gave that order, or a later one. The replicas do the dropping (machine/caps.go).
+// opens has the cap that its home had when it gave that order, or a later one. The replicas do the dropping (machine/caps/caps.go).
 
 // Leader is a term's work on caps.
 type Leader struct {

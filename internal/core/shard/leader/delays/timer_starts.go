@@ -8,7 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 )
 
-// A new timer has no time until a Promote starts it (machine/delays.go). If a crash came in between, the
+// A new timer has no time until a Promote starts it (machine/delays/delays.go). If a crash came in between, the
 // delay would count from the restart. So while some timer is unstarted, the answers to writes wait for a
 // Promote, which is then logged at once. That also covers retries, and deliveries that confirm earlier ones.
 

@@ -13,7 +13,7 @@ import (
 )
 
 // A move between spaces announces each batch, its shipment, to the shards that will get it. This is their part
-// (machine/shipments.go). A probe that has no match waits for the shipments
+// (machine/moves/shipments.go). A probe that has no match waits for the shipments
 // that may bring one. It waits only for those that were announced when it first found none, or a long move would starve it.
 // The tuples of later ones had not left their space when the probe began.
 

@@ -10,7 +10,7 @@ import (
 )
 
 // A move between spaces announces each batch, its shipment, before the batch leaves. This is the sending shard's part
-// (machine/shipments.go). Between its two entries the Take waits here for its
+// (machine/moves/shipments.go). Between its two entries the Take waits here for its
 // announcements to arrive. It keeps its tuples for as long as that takes. A shipment is abandoned only if its Take has
 // ended or has no tuples, or if a target is down. The Take announces it anew when it can go on.
 

@@ -11,7 +11,7 @@ import (
 )
 
 // A message is running while it has been stored, but one of its updates has yet to find its match in a wide bag.
-// A sender hears which messages are running (machine/running.go) together with their arrival. One that has stopped
+// A sender hears which messages are running (machine/outbox/running.go) together with their arrival. One that has stopped
 // running never starts again, so answers may come in any order, and from any leader or carrier.
 
 // running is a sender's messages that have arrived, and may have an update that is pending.

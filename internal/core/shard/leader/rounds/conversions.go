@@ -10,7 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/core/threshold"
 )
 
-// A home's leader takes each conversion (machine/conversions.go) through its own shard and the parts, side by side.
+// A home's leader takes each conversion (machine/updates/conversions.go) through its own shard and the parts, side by side.
 // A new leader starts again, and finds only what is left.
 
 // convertedAtOnce is how many tuples one Convert looks at, which takes a few milliseconds.

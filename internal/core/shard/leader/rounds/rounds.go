@@ -16,7 +16,7 @@ import (
 )
 
 // The leader of a wide bag's home shard completes its pending updates
-// (machine/pending.go) in rounds, one at a time for each pattern.
+// (machine/updates/pending.go) in rounds, one at a time for each pattern.
 // A round searches the span and logs what it found. If that sends updates to a part, the leader takes them there and logs the
 // answer. Each step begins from the replicated state alone. models/wide_update.pml checks this.
 

@@ -9,7 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/core/threshold"
 )
 
-// A shard with a part of a wide bag opens, drains and closes it on its home's orders (machine/parts.go).
+// A shard with a part of a wide bag opens, drains and closes it on its home's orders (machine/spans/parts.go).
 
 type parts struct {
 	// draining are the orders that are answered once their part has closed.

@@ -13,7 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/errcode"
 )
 
-// A wide bag's home adds and removes parts in steps (machine/spans.go). Each step waits until the one before is applied:
+// A wide bag's home adds and removes parts in steps (machine/spans/spans.go). Each step waits until the one before is applied:
 // Widen, the catalog's listing, Enlist, and the order to the part. Every leader repeats the listing and the orders, so
 // nothing depends on its memory.
 

@@ -19,7 +19,7 @@ type State struct {
 	wiring
 
 	// early has, by group, the messages that told of ended members before the last job had arrived.
-	// They are running (running.go) until it has, so that a wait for those members goes on.
+	// They are running (outbox/running.go) until it has, so that a wait for those members goes on.
 	early map[uint64]EarlyRecord
 	// taken is explained in taken_members.go. due are the reports that the present command has freed.
 	taken   map[Taker]TakenRecord

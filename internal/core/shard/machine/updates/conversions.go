@@ -16,7 +16,7 @@ import (
 
 // A field's first float makes floats of its whole family. What its own entry cannot reach is left to a conversion, which the
 // home's leader takes through each shard in steps (leader/rounds/conversions.go). A step may be repeated. Tuples stay on their shards, as
-// in wide_numbers.go. The float's message is running (running.go) meanwhile, so its finish and any wait for its job end afterwards.
+// in wide_numbers.go. The float's message is running (outbox/running.go) meanwhile, so its finish and any wait for its job end afterwards.
 // Ints sort before floats, so one conversion never moves a tuple behind another's cursor. models/conversions.pml checks this.
 
 // Conversions returns those that are under way. The slice is valid until the next command.

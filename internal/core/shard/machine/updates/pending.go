@@ -17,7 +17,7 @@ import (
 // home's leader finds out where it belongs (leader/rounds/rounds.go). It is then run at the home or sent to a part (resolve.go).
 // Bags that differ only by int against float share a queue, since an update with Numbers may have its match in any of them.
 //
-// A request that is pending has no outcome yet. A finish's update has come in a message, which is running (running.go) while it
+// A request that is pending has no outcome yet. A finish's update has come in a message, which is running (outbox/running.go) while it
 // is pending. So its finish is not answered, and its job still counts as work. See journal/wide-updates.md.
 
 // State is the updates that have yet to take effect, or whose outcome has yet to come back from a part.
@@ -229,7 +229,7 @@ func (st *State) postpone(space uint64, p Pending) {
 	st.addPending(bag, p)
 }
 
-// nextPendingNumber does not repeat one that a loss has taken back. See losses.go.
+// nextPendingNumber does not repeat one that a loss has taken back. See outbox/losses.go.
 func (st *State) nextPendingNumber() uint64 {
 	st.last = max(st.last, st.outbox.LastLoss()) + 1
 	return st.last
