@@ -101,6 +101,8 @@ def test_a_pages_commands_print_what_it_shows(page, run, cluster, tmp_path):
     )
     if "-- node " in script and not shutil.which("node"):
         pytest.skip("needs Node.js")
+    if "gmx " in script and not (shutil.which("gmx") and sys.platform == "linux"):
+        pytest.skip("needs Linux and GROMACS")
     if "http://" in script and cluster.credentials:
         pytest.skip("needs a cluster without credentials")
 

@@ -16,6 +16,7 @@ from ._jobs import campaign, claims
 from ._jobs.campaign import Stages, check_options
 from ._jobs.claims import BaseJob, Claimed
 from ._jobs.loop import JobLoop
+from ._jobs.outages import limit_outages
 from ._jobs.try_claim import TryClaim
 from ._jobs.unended import HandOver
 from ._requests import bags, held, history, operations, spaces
@@ -269,6 +270,7 @@ class Space:
         idle_timeout: float | None = None,
         limit: int | None = None,
         keep_going: bool = False,
+        unreachable_limit: float | None = None,
         reads: Iterable[Fields] = (),
         lease: float | None = None,
         max_age: float | None = None,
@@ -288,6 +290,7 @@ class Space:
             allow_empty,
         )
         loop, hand_over = JobLoop(options, keep_going), HandOver()
+        lift_limit = limit_outages(self._client, unreachable_limit)
         try:
             # The box lets this frame give the job away, so that a skipped one is dropped.
             while (box := [await self._drive(loop.next_job(partial(Job, self)))])[0]:
@@ -297,6 +300,7 @@ class Space:
         finally:
             hand_over.end()
             await self._drive(loop.stop())
+            lift_limit()
 
     async def work(
         self,
@@ -317,6 +321,8 @@ class Space:
         stop_event: Event | None = None,
         stop_after: float | None = None,
         grace: float | None = None,
+        notice: Literal["aws", "gcp", "azure"] | None = None,
+        unreachable_limit: float | None = None,
         until_done: bool = False,
         allow_parked: bool = False,
         allow_empty: bool = False,
@@ -357,6 +363,8 @@ class Space:
             record,
             spaces,
             second_copies,
+            notice,
+            unreachable_limit,
         )
         run = Launcher(self._client, options, progress, on_finish, stop_event)
         try:
@@ -643,13 +651,36 @@ class Job(BaseJob):
     async def put(self, source: ValueSource, *, timeout: float | None = None) -> str:
         return await _transferring(*self._prepare_put(source, timeout))
 
+    async def save(
+        self, state: ValueSource, *, wait: bool = False, timeout: float | None = None
+    ) -> None:
+        saves = self._saves_before_results()
+        take = partial(saves.save, state, hurry=wait)
+        serial = take() if isinstance(state, bytes) else await _on_own_thread(take)
+        if wait:
+            await self._drive(saves.confirmed(serial, timeout))
+
+    @property
+    async def saved(self) -> bytes | None:
+        """It may have to be fetched, so write `await job.saved`."""
+        saves, fetch = self._prepare_fetch()
+        return await _transferring(fetch, partial(saves.read, fetch))
+
+    @property
+    async def saved_path(self) -> Path | None:
+        """Write `await job.saved_path`."""
+        saves, fetch = self._prepare_fetch()
+        return await _transferring(fetch, partial(saves.path, fetch))
+
     async def finish(self, *, id: str | None = None, timeout: float | None = None) -> None:
         await self._drive(self._finish_patiently(id, timeout))
 
     async def release(
         self, *, delay: float = 0, id: str | None = None, timeout: float | None = None
     ) -> None:
-        await self._run(self._release(id, delay), timeout)
+        call = self._release(id, delay)
+        await self._drive(self._flush_saves(timeout))
+        await self._run(call, timeout)
 
     async def fail(
         self, reason: str, *, delay: float = 0, id: str | None = None, timeout: float | None = None

@@ -177,6 +177,12 @@ class PastUnknown(NoJobs):
     code = "past_unknown"
 
 
+class Unreachable(LoopError):
+    """No node has answered for a loop's `unreachable_limit`."""
+
+    code = "unreachable"
+
+
 class Unfinished(LoopError):
     """`idle_timeout` or `stop_event` ended a loop that was to run until done."""
 
@@ -185,7 +191,7 @@ class Unfinished(LoopError):
 
 _BY_CODE: dict[str, type[ShardlineError]] = {
     kind.code: kind for kind in (*ShardlineError.__subclasses__(), *Refused.__subclasses__())
-}
+} | {Unreachable.code: Unreachable}
 
 
 def from_code(code: str, message: str) -> ShardlineError:

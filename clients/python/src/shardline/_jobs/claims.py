@@ -19,6 +19,7 @@ from .._log import warn
 from .._requests import operations, schedule
 from .._requests.fields import Tuple, decode_tuples, encode_pattern
 from .._requests.operations import Fields, check_name, new_call
+from .._saves import LAST_SAVE_SECONDS
 from .._transport import lifecycle, wire
 from .._transport.call import Call, Steps, T, ignore, seconds
 from .._transport.lifecycle import Client
@@ -48,6 +49,7 @@ from .results import Results
 from .retry import DROPS_JOB, LONGEST_PAUSE, WAITS, Doubt, insist, insist_on
 
 if TYPE_CHECKING:
+    from .._saves.direct import Saves
     from .._values.transfer import Source, Transfer
     from .loop import JobLoop
 
@@ -83,6 +85,8 @@ class Claimed(NamedTuple):
     # The streak that last passed the job over, and when by `time.monotonic`.
     streak: int = 0
     passed_over_at: float = 0
+    # What the note says of the job's last save.
+    saved: Message | None = None
 
     @property
     def identity(self) -> int:
@@ -213,7 +217,9 @@ def granted(reply: Message) -> list[Claimed]:
         jobs.append(Claimed(space, claims[index], fields, 0, 0, reads[index], lease, priority))
     for note in reply.get("notes", ()):
         index = note.get("index", 0)
-        jobs[index] = jobs[index]._replace(failures=note["failures"], losses=note.get("losses", 0))
+        jobs[index] = jobs[index]._replace(
+            failures=note.get("failures", 0), losses=note.get("losses", 0), saved=note.get("saved")
+        )
         if "streak" in note:
             passed_over_at = (note.get("passed_over", 0) - reply["stamp_at_zero"]) / 1000
             jobs[index] = jobs[index]._replace(streak=note["streak"], passed_over_at=passed_over_at)
@@ -303,6 +309,8 @@ class BaseJob(Results):
     _inquiry: Call[None] | None = None
     # Why the job could not be given back, if that is because its space was emptied or dropped.
     _no_space: NoSpace | None = None
+    # It is made on first use.
+    _saves: Saves | None = None
 
     def __init__(
         self,
@@ -330,7 +338,7 @@ class BaseJob(Results):
 
     def __getstate__(self) -> dict[str, object]:
         self._is_handed_on = True
-        return self.__dict__ | {"_open_in": None, "_inquiry": None}
+        return self.__dict__ | {"_open_in": None, "_inquiry": None, "_saves": None}
 
     # Python swallows a Ctrl-C that comes inside a finalizer, so an ended job runs only native code.
     __del__ = property(attrgetter("_on_delete"))
@@ -390,11 +398,40 @@ class BaseJob(Results):
         transfer = new_transfer(self._client, timeout)
         return transfer, partial(transfer.put, self._claimed.space, source, self._claimed.claim)
 
+    def _own_saves(self) -> Saves:
+        """A fork has its own, since it lacks the thread that sends them."""
+        from .._saves.direct import Saves
+
+        assert self._client is not None
+        with self._shared_lock():
+            if self._saves is None or self._saves.pid != lifecycle.pid:
+                space, claim = self._claimed[:2]
+                saved = self._claimed.saved
+                self._saves = Saves(self._client, space, claim, saved, self._started_at)
+            return self._saves
+
+    def _saves_before_results(self) -> Saves:
+        self._check_may_save()
+        return self._own_saves()
+
+    def _prepare_fetch(self) -> builtins.tuple[Saves, Transfer]:
+        assert self._client is not None
+        if not self.tuple:
+            raise Invalid("a job that came from `resume` does not know its last save")
+        return self._own_saves(), new_transfer(self._client, None)
+
+    def _flush_saves(self, timeout: float | None) -> Steps[None]:
+        """Store the newest state before the job goes back."""
+        if self._saves is not None and self._saves.pid == lifecycle.pid:
+            yield from self._saves.flush(timeout)
+
     def _request(self, op: int) -> Message:
         return {"op": op, "space": self._claimed.space, "claim": self._claimed.claim}
 
     def _note_end(self, reply: Message) -> bool:
         self._close()
+        if self._saves is not None and self._saves.pid == lifecycle.pid:
+            self._saves.end()
         self._leave_loop()
         vars(self)["_on_delete"] = int
         return bool(reply.get("changed"))
@@ -463,6 +500,7 @@ class BaseJob(Results):
     ) -> Steps[bool]:
         """Fail the job, unless its loop doubts this machine. Return whether that parked it."""
         call, loop = self._fail(reason, name, delay), self._loop
+        yield from self._flush_saves(timeout)
         if is_last_try:
             call.request["park"] = True
         # A name must be repeated with the same request.
@@ -498,6 +536,7 @@ class BaseJob(Results):
             call.request |= {"interrupted": True, "error": blame.describe(cause)}
         call.timeout, call.must_be_sent = _HAND_BACK_SECONDS, True
         try:
+            yield from self._flush_saves(LAST_SAVE_SECONDS)
             yield call
         except WAITS as error:
             warn(f"job {self.tuple!r:.200} stays claimed until it can be handed back: {error}")

@@ -180,6 +180,19 @@ class Results:
                 "return them to the process that claimed it, or use `with job:` in this one"
             )
 
+    @staticmethod
+    def _shared_lock() -> threading.RLock:
+        return _lock
+
+    def _check_may_save(self) -> None:
+        """Only the run that finishes stores results, so a resumed one must make them all."""
+        self._check_open()
+        if self._tuples or self._updates:
+            raise Invalid(
+                "this job has already added results, which a run that resumed from here would "
+                "lack; keep results in the state, and add them after the last save"
+            )
+
     def _close(self) -> None:
         self._ended, self._open_in = True, None
 

@@ -25,10 +25,15 @@ _MOST_SECONDS = 366 * 86400.0
 _ANY_FIELD = [0]
 
 
+def parse(setting: str) -> tuple[str, str]:
+    """Return the key and the socket's address."""
+    key, _, address = setting.partition(":")
+    return key, "\0" + address[1:] if address.startswith("@") else address
+
+
 class Gate:
     def __init__(self, setting: str) -> None:
-        self._key, _, address = setting.partition(":")
-        self._address = "\0" + address[1:] if address.startswith("@") else address
+        self._key, self._address = parse(setting)
         # Each thread that asks takes a connection, so that none waits behind another.
         self._idle: deque[socket.socket] = deque()
         weakref.finalize(self, _close_all, self._idle).atexit = False

@@ -7,6 +7,7 @@ and the connection is looked after while they compute.
 
 from __future__ import annotations
 
+import math
 import os
 import select
 import socket
@@ -107,6 +108,8 @@ class Link:
         self._refusals_left = 0
         self._lost_at: float | None = None
         self._is_outage_logged = False
+        # An outage that outlasts one of these fails every call. Any thread may change the list.
+        self.outage_limits: list[float] = []
         self._asleep = False
         self.ended = False
         self._joiners: list[threading.Lock] = []
@@ -394,11 +397,13 @@ class Link:
                 self._refusals_left -= 1
             elif refusal is not None:
                 self._engine.fail_all(refusal)
-            self._log_outage()
+            self._heed_outage()
             self._redial()
 
-    def _log_outage(self) -> None:
+    def _heed_outage(self) -> None:
         lasted = 0 if self._lost_at is None else self._engine.clock.now - self._lost_at
+        if lasted >= min(self.outage_limits.copy(), default=math.inf):
+            self._engine.fail_all(errors.Unreachable(f"no node has answered for {lasted:.0f} s"))
         if lasted >= _LOG_OUTAGE_AFTER and self._engine.has_calls and not self._is_outage_logged:
             self._is_outage_logged = True
             warn(f"no node has answered for {lasted:.0f} s, still trying: {self._engine.trouble}")

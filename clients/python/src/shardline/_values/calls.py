@@ -114,7 +114,8 @@ class Calls:
 
     def _retry(self, call: Call[Message]) -> Call[Message]:
         error = call.failure()
-        passing = (Overloaded, DiskFull) if "for_claim" in call.request else Overloaded
+        is_result = "for_claim" in call.request and "as_state" not in call.request
+        passing = (Overloaded, DiskFull) if is_result else Overloaded
         own = {k: v for k, v in call.request.items() if k not in ("slot", "seq", "stamp")}
         if isinstance(error, NoValue) and own["op"] == GET_PIECE and not call.follows_earlier_jobs:
             return self.start(own, after_earlier_jobs=True)

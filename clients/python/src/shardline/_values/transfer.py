@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import IO, Any
 
 from .._transport import wire
 from .._transport.call import Call
@@ -35,18 +36,41 @@ class Transfer(Calls):
 
     def put(self, space: str | int, source: Source, claim: ClaimID | None = None) -> str:
         """Store source in the space with that name or ID. It starts again after a long outage."""
+        owner: Message = {} if claim is None else {"for_claim": claim}
         while True:
             with _open(source) as (pieces, can_repeat):
                 try:
-                    return str(self._put_once(space, pieces, claim))
+                    return str(self._put_once(space, pieces, owner))
                 except NoValue:
                     if not can_repeat:
                         raise
                 finally:
                     self.abandon()
 
-    def _put_once(self, space: str | int, pieces: _Pieces, claim: ClaimID | None) -> Ref:
-        owner: Message = {} if claim is None else {"for_claim": claim}
+    def put_state(self, space: int, claim: ClaimID, state: IO[bytes]) -> Message:
+        """Store a job's large state, and return the `value` for its save."""
+        owner = {"for_claim": claim, "as_state": True}
+        while True:
+            _check_size(state.seek(0, os.SEEK_END))
+            state.seek(0)
+            try:
+                value: Message = self._put_once(space, _read_pieces(state), owner).request(0)[
+                    "value"
+                ]
+                return value
+            except NoValue:  # The cluster has given the put up during an outage.
+                continue
+            finally:
+                self.abandon()
+
+    def get_state(self, space: int, claim: ClaimID, saved: Message, write: cache.Write) -> None:
+        """Fetch the state that a claim's note describes."""
+        ref = Ref(
+            space, 0, saved["number"], saved.get("size", 0), saved.get("value", {}).get("hash", b"")
+        )
+        self._fetch(ref, write, {"op": wire.GET_STATE, "claim": claim})
+
+    def _put_once(self, space: str | int, pieces: _Pieces, owner: Message) -> Ref:
         first = next(pieces, b"")
         begin = {"op": wire.BEGIN_PUT, "body": first, **owner}
         if isinstance(space, str):
@@ -81,7 +105,8 @@ class Transfer(Calls):
 
     def path(self, given: str | ValueInfo) -> Path:
         """If other users can change the cache, this names a copy in the default folder."""
-        folder, fetch = cache.chosen_folder(), self._fetch
+        folder = cache.chosen_folder()
+        fetch: cache.Fetch = self._fetch
         if folder.is_shared:
             folder, fetch = cache.default_folder(), self._copy
         with self._open_cached(folder, Ref.parse(given), fetch) as file:
@@ -112,17 +137,18 @@ class Transfer(Calls):
             self.call(ref.request(wire.GET_PIECE) | {"check": True})
         return cache.open_value(folder, ref, fetch, self.pause)
 
-    def _fetch(self, ref: Ref, write: cache.Write) -> None:
+    def _fetch(self, ref: Ref, write: cache.Write, of_state: Message | None = None) -> None:
         count, digest = max(-(-ref.size // wire.PIECE_BYTES), 1), hashlib.sha256()
         asked: deque[Call[Message]] = deque()
         with self._reading():
             for number in range(count):
                 for ahead in range(number + len(asked), min(number + _PIECES_IN_FLIGHT, count)):
-                    asked.append(self.start(ref.request(wire.GET_PIECE, ahead)))
+                    asked.append(self.start(ref.request(wire.GET_PIECE, ahead) | (of_state or {})))
                 piece = memoryview(self.result(asked.popleft())["tuples"])[_PIECE_HEAD_BYTES:]
                 digest.update(piece)
                 write(piece)
-        if digest.digest() != ref.hash:
+        is_inline_state = of_state and not ref.hash
+        if digest.digest() != ref.hash and not is_inline_state:
             raise NoValue("the value is damaged: its bytes do not have its reference's hash")
 
     @contextmanager
@@ -163,18 +189,24 @@ def _open(source: Source) -> Iterator[tuple[_Pieces, bool]]:
             _check_size(os.fstat(file.fileno()).st_size)
             yield _read_pieces(file), file.seekable()
         return
+    view = view_of(source, "put")
+    yield (view[start : start + size] for start in range(0, len(view), size)), True
+
+
+def view_of(source: Any, taker: str) -> memoryview:
+    """Return the bytes of a buffer that the method named taker was given."""
     try:
         typed = memoryview(source)
         view = typed.cast("B")
     except (TypeError, ValueError):
-        raise Invalid(f"put takes bytes or a file's path, not {source!r:.80}") from None
+        raise Invalid(f"{taker} takes bytes or a file's path, not {source!r:.80}") from None
     if _POINTER.search(_FIELD_NAME.sub("", typed.format)):
         raise Invalid("this array holds only the addresses of its objects; encode or pickle them")
     _check_size(len(view))
-    yield (view[start : start + size] for start in range(0, len(view), size)), True
+    return view
 
 
-def _read_pieces(file: io.BufferedReader) -> _Pieces:
+def _read_pieces(file: IO[bytes]) -> _Pieces:
     """Only the last piece may be short, so the value ends there even if the file grows."""
     while piece := file.read(wire.PIECE_BYTES):
         yield piece

@@ -40,6 +40,10 @@ class BatchJob(WorkJob):
 
     _failure: str | None = None
 
+    def save(self, state: object, *, wait: bool = False) -> NoReturn:
+        """Raise Invalid, since a batch is run again as a whole."""
+        raise Invalid("a job in a batch cannot save its progress; run such jobs without batch=")
+
     def fail(self, reason: object = "") -> None:  # type: ignore[override]
         """Count a failed try for this job alone when the function returns, and drop its results."""
         self._check_open()
@@ -103,6 +107,8 @@ class WorkBatch(Sequence[BatchJob], InSlot):
                 return
         for job, row in zip(self, rows, strict=True):
             job.out(*row)
+
+    save = BatchJob.save
 
     def __reduce__(self) -> NoReturn:
         raise Invalid("results added to a copy of this batch would be lost; pass its columns")

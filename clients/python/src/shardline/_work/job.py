@@ -2,13 +2,16 @@
 
 from __future__ import annotations
 
+import os
 from collections.abc import Callable
+from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, ClassVar, NamedTuple, NoReturn, TypeVar
 
 from .._jobs.claims import parse_claim_id
 from .._jobs.results import Results
 from .._requests.fields import Tuple
+from .._transport import gate
 from .._transport.lifecycle import Client
 from .._transport.wire import Message
 from .._values import new_transfer
@@ -35,6 +38,11 @@ class InSlot:
         """An empty folder for this try. Its files are removed when the try ends or is stopped."""
         return self._scratch.folder()
 
+    @property
+    def has_notice(self) -> bool:
+        """Whether the worker has notice that its machine is about to go. It is time to save."""
+        return os.access(os.environ["SHARDLINE_NOTICE"], os.F_OK)
+
 
 class WorkJob(Results, InSlot):
     """A job as the function of `space.work` gets it. It is finished when that returns."""
@@ -51,6 +59,8 @@ class WorkJob(Results, InSlot):
     """The name of the job's space."""
     state: Any
     """What `setup=` returned in this process, or None."""
+    saved_path: Path | None = None
+    """A copy of the last save of the job's earlier runs, as a file or folder, or None."""
     # The worker's cluster. A child connects to it only if a job puts a value.
     _client: ClassVar[Client]
     # Runs a coroutine on the child's event loop, and returns any other value as it is.
@@ -80,10 +90,30 @@ class WorkJob(Results, InSlot):
         space, claim = parse_claim_id(self._claim)[:2]
         return new_transfer(self._client, timeout).put(space, source, claim)
 
+    def save(self, state: Source, *, wait: bool = False) -> None:
+        """Keep bytes, a file or a folder as the state from which the job's next run would start.
+
+        It returns once the worker has a copy, or with wait, once the cluster has stored that.
+        Results that were added earlier would be lost to such a run, so they make it raise Invalid.
+        """
+        from .._saves import through_worker
+
+        self._check_may_save()
+        through_worker.save(os.environ[gate.VARIABLE], self._claim, state, wait)
+
+    @cached_property
+    def saved(self) -> bytes | None:
+        """The bytes of the last save of the job's earlier runs, or None."""
+        if self.saved_path is None:
+            return None
+        from .._saves import files
+
+        return files.read(self.saved_path)
+
     @classmethod
     def _of(cls: type[_Job], message: Message, state: Any) -> _Job:
         get = message.get
-        return cls(
+        job = cls(
             message["tuple"],
             get("reads", ()),
             get("failures", 0),
@@ -92,6 +122,9 @@ class WorkJob(Results, InSlot):
             message["claim"],
             message["space"],
         )
+        if "saved" in message:
+            job.saved_path = Path(message["saved"])
+        return job
 
     def _has_written(self) -> bool:
         return bool(self._tuples or self._updates)

@@ -36,7 +36,7 @@ _SIGNAL_SPREAD_SECONDS = 1.0
 _CAUSES = {
     "emptied": "the space was emptied",
     "idle": "idle_timeout passed",
-    "drained": "stop_after passed or SIGUSR1 came",
+    "drained": "stop_after passed or notice came",
     "limit": "the limit of jobs was reached",
 }
 _OUTCOMES = {
@@ -226,7 +226,7 @@ class Launcher:
 
     def _raise_unless_done(self, end: Message) -> None:
         reason, text = end["reason"], end.get("error", "")
-        if end.get("code") == errors.OutcomeUnknown.code:
+        if end.get("code") == errors.OutcomeUnknown.code or reason == errors.Unreachable.code:
             self._client.link().note_vain_wait()
         if reason == "stopped" and not self._is_draining:
             wait([self._stopped_by], _SIGNAL_SPREAD_SECONDS)
@@ -235,6 +235,8 @@ class Launcher:
             raise self._stopped_by.result()
         if end.get("code") in verdict.FAILURES:
             raise verdict.failure(end["code"], text)
+        if reason == errors.Unreachable.code:
+            raise errors.Unreachable(text)
         if reason == errors.WorkerFailing.code:
             raise errors.WorkerFailing(text)
         if reason == "stopped" and not self._is_draining:

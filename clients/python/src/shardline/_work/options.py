@@ -19,6 +19,7 @@ from ..errors import Invalid
 _MOST_PROCESSES = 1024
 _LARGEST_BATCH = 1 << 16
 _PAST_MAX_AGE_SECONDS = 5.0
+_CLOUDS = "aws", "gcp", "azure"
 
 
 def work_arguments(
@@ -34,6 +35,8 @@ def work_arguments(
     record: bool,
     spaces: Iterable[str] | None,
     second_copies: bool,
+    notice: str | None,
+    unreachable_limit: float | None,
 ) -> list[str]:
     terms = options.terms
     limit = math.inf if time_limit is None else seconds("time_limit", time_limit)
@@ -43,6 +46,8 @@ def work_arguments(
         limit = min(limit, terms["max_age_ms"] / 1000 + _PAST_MAX_AGE_SECONDS)
     if batch is None and batch_wait is not None:
         raise Invalid("batch_wait needs batch")
+    if notice not in (None, *_CLOUDS):
+        raise Invalid(f"notice must be one of {_CLOUDS}, and is {notice!r}")
     devices = _devices(gpus)
     if processes is None:
         processes = len(devices) or 1
@@ -62,6 +67,8 @@ def work_arguments(
         "timeout": None if options.idle_timeout is None else duration(options.idle_timeout),
         "grace": _at_least_a_moment("grace", grace),
         "stop-after": _at_least_a_moment("stop_after", stop_after),
+        "notice": notice,
+        "exit-when-unreachable": _at_least_a_moment("unreachable_limit", unreachable_limit),
         "lease": f"{terms['ms']}ms" if "ms" in terms else None,
         "max-age": f"{terms.get('max_age_ms', 0)}ms",
         "tries": terms.get("tries"),
