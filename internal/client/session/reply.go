@@ -111,7 +111,8 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 	if s.inquires(c, reply) {
 		return
 	}
-	if request.Claim != nil && (code == errcode.ClaimLost || code == errcode.NoSpace || code == "" && request.Op != wire.OpRenew) {
+	endsClaim := request.Op == wire.OpFinish || request.Op == wire.OpRelease || request.Op == wire.OpFail
+	if request.Claim != nil && (code == errcode.ClaimLost || code == errcode.NoSpace || code == "" && endsClaim) {
 		s.forgetClaim(*request.Claim)
 	}
 	s.wide.hear(request, reply)
