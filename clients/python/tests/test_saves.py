@@ -75,7 +75,8 @@ def test_a_save_outlives_an_exception_and_a_program_that_is_stopped(space, spawn
     """)
     assert worker.stdout.readline() == "saved\n"
     worker.terminate()
-    assert space.claim(*JOB, timeout=30).saved == b"12"
+    worker.wait()
+    assert space.try_claim(*JOB).saved == b"12"
 
 
 def test_a_run_that_has_lost_its_claim_cannot_save(space):

@@ -43,7 +43,9 @@ class Holdings:
         request = call.request
         if "claim" in request:
             code = reply.get("code")
-            if code in ("claim_lost", "no_space") or (not code and request["op"] != wire.RENEW):
+            if code in ("claim_lost", "no_space") or (
+                not code and request["op"] in wire.CLAIM_ENDINGS
+            ):
                 self.forget(request["claim"])
             elif call.must_be_sent and call.timeout is not None:  # its caller is on the way out
                 self._release_later(request["claim"], request["space"])
