@@ -181,7 +181,7 @@ func writerIsKilled(s *shell) {
 	s.add("a")
 	script := s.script(`printf whole > state; until [ -e "$SHARDLINE_START_DIR/go" ]; do sleep 0.05; done; exec 3> state; printf half >&3; kill -9 $$`)
 	worker := s.start("work", jobs, "--limit", "1", "--state-file", "state", "--", script)
-	s.untilPrints(`"save_bytes":5`, "held", jobs, "--json")
+	s.untilPrints(`"saved":{`, "held", jobs, "--json")
 	s.write("go", "")
 	require.Contains(s, worker.exits(0), "1 failed")
 	s.resumesFrom("whole", "--state-file", "state")
