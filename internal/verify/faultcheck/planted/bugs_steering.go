@@ -95,7 +95,7 @@ var steeringBugs = []Bug{
 		Name: "wait-looks-at-one-stage-after-another",
 		edits: []edit{
 			{gatewayDir + "campaign/wait.go", "\tscope probes.Scope\n", "\tscope, last probes.Scope\nisLast bool\n"},
-			{gatewayDir + "campaign/wait.go", "o.scope.Include(o.Area, ", "o.last, o.scope = o.scope, probes.Scope{key: queryKey{space: o.Space, area: o.Area}}\no.scope.Include(o.Area, "},
+			{gatewayDir + "campaign/wait.go", "o.scope.Include(o.Area, ", "o.last, o.scope = o.scope, probes.EmptyScope(o.Space, o.Area)\no.scope.Include(o.Area, "},
 			{gatewayDir + "campaign/wait.go", "o.Reply(&wire.Reply{Lacks: o.lack()})", "o.scope, o.last, o.isLast = o.last, o.scope, !o.isLast\nif o.isLast {\no.Start()\n} else {\no.Reply(&wire.Reply{})\n}"},
 		},
 		flags: []string{"--workloads=stages"}, breaks: waitEndsEarly,
