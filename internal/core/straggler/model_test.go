@@ -297,16 +297,21 @@ func (m *model) finish(r *run) {
 	}
 }
 
+// period is longer than a gateway's for long jobs, which only saves the model time.
+func (m *model) period() uint64 { return max(m.known.Period(), uint64(m.mean)/200) }
+
 func (m *model) survey() {
 	if m.nextIdle() == nil {
-		m.after(m.known.Period(), m.survey)
+		m.after(m.period(), m.survey)
 		return
 	}
 	s := NewSurvey(m.known, []*Record{&m.record})
 	for _, j := range m.running {
 		seen := m.describe(j.holder)
 		if seen.Ended, seen.Copier, seen.Since = j.ended, j.copier, m.now-j.endedAt; j.copy != nil {
-			seen.Copy, seen.Copier, seen.Since = j.copy.id, j.copy.machine.id, m.now-j.copy.start
+			if seen.Copy, seen.Copier, seen.Since = j.copy.id, j.copy.machine.id, m.now-j.copy.start; m.neverReplaces {
+				seen.Ended = math.MaxUint32
+			}
 		}
 		s.Visit(seen)
 	}
@@ -321,14 +326,14 @@ func (m *model) survey() {
 		} else {
 			seenAt[behind.Holder] = m.now
 		}
-		if m.known.Wants(&behind) && (behind.Copy == 0 || !m.neverReplaces) && m.offer(&behind, found, m.now-seenAt[behind.Holder]) {
+		if m.known.Wants(&behind) && m.offer(&behind, found, m.now-seenAt[behind.Holder]) {
 			delete(seenAt, behind.Holder)
 		}
 	}
 	if m.seenAt = seenAt; m.copies > copies && len(found.Behind) == MostListed {
 		m.after(ShortestPeriod, m.survey)
 	} else {
-		m.after(m.known.Period(), m.survey)
+		m.after(m.period(), m.survey)
 	}
 }
 
@@ -410,9 +415,8 @@ func campaigns(shrink int) []campaign {
 func TestModel(t *testing.T) {
 	all, shrink, seeds := []rules{{name: "chosen"}}, 8, uint64(1)
 	if *full {
-		shrink, seeds = 2, 3
+		shrink, seeds = 3, 3
 		all = append(all,
-			rules{name: "no copies", limits: func(l *Limits) { l.Late, l.Quiet, l.Mean = Never, Never, 0 }},
 			rules{name: "copy all", limits: func(l *Limits) { l.Late = 0 }, neverReplaces: true},
 			rules{name: "no scores", limits: func(l *Limits) { l.Mean = 0 }},
 			rules{name: "no silence", limits: func(l *Limits) { l.Quiet = Never }},

@@ -129,7 +129,7 @@ type Taker struct {
 // choosy at first, since a better worker may be idle at another gateway, or become so.
 func (l Limits) Suits(job *Job, taker Taker, waitedMillis uint64) bool {
 	switch {
-	case taker.Worker == job.Worker || job.Copy != 0 && taker.Worker == job.Copier:
+	case taker.Worker == job.Worker:
 		return false
 	case taker.IsSlow || taker.Worker == job.Copier:
 		return waitedMillis > min(l.Late, l.Quiet)/4
