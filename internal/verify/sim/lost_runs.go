@@ -50,11 +50,12 @@ func (s *simulation) claimBriefly(t *world.Task, c *client, lease time.Duration)
 	return s.claimed(&request, s.known(), c.start(request, time.Second).wait(t))
 }
 
-func (s *simulation) finishJob(t *world.Task, c *client, job heldJob) {
+func (s *simulation) finishJob(t *world.Task, c *client, job heldJob) (isAccepted bool) {
 	request := wire.Request{Op: wire.OpFinish, Space: s.space, Claim: &job.claim}
 	r, before := s.addRun(&request, job.number), s.known()
 	s.endRun(r, c.insist(t, request).Code, &before)
 	c.forget(job)
+	return r.accepted
 }
 
 func (s *simulation) playLostRuns(t *world.Task) {

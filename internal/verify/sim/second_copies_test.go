@@ -1,0 +1,12 @@
+package sim_test
+
+import (
+	"testing"
+
+	"github.com/shardline/shardline/internal/verify/sim"
+)
+
+func TestSecondCopies(t *testing.T) {
+	playSeeds(t, sim.RunSecondCopies, "snapshots", "second copies", "hung runs stopped", "hung copies stopped",
+		"copies failed beside their holders", "saves of copies", "saves beside a copy")
+}
