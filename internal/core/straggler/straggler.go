@@ -64,8 +64,13 @@ func (l Limits) Wants(job *Job) bool {
 	case job.Ended >= promptCopies && job.Since>>(job.Ended-promptCopies) < max(min(l.Late, l.Quiet)/8, leastMillis):
 		return false
 	default:
-		return job.Spent > l.Late || job.Silence > l.Quiet || job.IsOnSlowWorker && l.Mean > 0 && job.Age > leastMillis
+		return l.IsSlow(job) || job.Silence > l.Quiet
 	}
+}
+
+// IsSlow reports whether a job is behind for another reason than its silence. A copy that is made only for that yields to its holder's next save.
+func (l Limits) IsSlow(job *Job) bool {
+	return job.Spent > l.Late || job.IsOnSlowWorker && l.Mean > 0 && job.Age > leastMillis
 }
 
 // Findings are what one or more shards know of a pattern's jobs.

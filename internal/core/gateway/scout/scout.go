@@ -64,6 +64,11 @@ type Offer struct {
 	host    string
 }
 
+// Command returns the one that makes an attempt on the offer.
+func (o *Offer) Command(attempt command.Request, lease wire.Lease) *command.ClaimCopy {
+	return &command.ClaimCopy{Request: attempt, Holder: o.Holder, Replaces: o.Copy, Lease: lease, Yields: !o.scout.limits.IsSlow(&o.Job)}
+}
+
 // Missed tells the scout that its list of that shard's jobs is stale, as it is when another gateway has the same.
 func (o *Offer) Missed() {
 	o.scout.offers = slices.DeleteFunc(o.scout.offers, func(other *Offer) bool { return other.Shard == o.Shard })

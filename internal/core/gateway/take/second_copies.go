@@ -34,7 +34,7 @@ func (t *openTake) seekCopy() {
 
 // claimCopy returns the command for the attempt that OfferCopy has proposed.
 func (t *openTake) claimCopy(take *command.Take) command.Command {
-	return &command.ClaimCopy{Request: take.Request, Holder: t.offeredCopy.Holder, Replaces: t.offeredCopy.Copy, Lease: *take.Lease}
+	return t.offeredCopy.Command(take.Request, *take.Lease)
 }
 
 func (t copyTaker) Shards() []uint32 { return t.KnownSpan().Shards() }

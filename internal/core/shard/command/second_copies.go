@@ -23,6 +23,8 @@ type ClaimCopy struct {
 	Request
 	Holder, Replaces uint64
 	Lease            wire.Lease
+	// Yields lets the holder's next save end the copy, unless the copy has saved first.
+	Yields bool
 	// Secret is the new claim's. The leader sets it.
 	Secret uint64
 }

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *ClaimCopy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Request.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Request")
@@ -23,6 +23,7 @@ func (z *ClaimCopy) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Lease")
 		return
 	}
+	o = msgp.AppendBool(o, z.Yields)
 	o = msgp.AppendUint64(o, z.Secret)
 	return
 }
@@ -35,8 +36,8 @@ func (z *ClaimCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Request.UnmarshalMsg(bts)
@@ -59,6 +60,11 @@ func (z *ClaimCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Lease")
 		return
 	}
+	z.Yields, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Yields")
+		return
+	}
 	z.Secret, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Secret")
@@ -70,7 +76,7 @@ func (z *ClaimCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ClaimCopy) Msgsize() (s int) {
-	s = 1 + z.Request.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Lease.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Request.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Lease.Msgsize() + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

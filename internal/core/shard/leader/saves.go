@@ -15,7 +15,7 @@ func (l *leader) getState(c *call, asked *command.GetState) {
 		c.Answer(command.ClaimLost())
 		return
 	}
-	switch saved := claim.Saved(); {
+	switch saved := l.machine.SaveOf(claim); {
 	case asked.Number == 0:
 		c.Answer(command.Outcome{Status: command.Done, Notes: []wire.Note{{Saved: saved}}})
 	case saved == nil || saved.Number != asked.Number:
@@ -44,7 +44,7 @@ func (l *leader) withholdSavesForQuota(c *call) {
 			continue
 		}
 		growth := int64(len(save.State))
-		if last := claim.Saved(); last != nil {
+		if last := l.machine.SaveOf(claim); last != nil {
 			growth -= int64(last.Size)
 		}
 		if growth > 0 && size+admitted+growth > q.limit {

@@ -200,7 +200,8 @@ func (m *Machine) failTry(claim *Claim, reason string, delayMillis uint64, tries
 		note.Error = reason // only a parked job's error is ever shown
 		return m.park(claim, note)
 	}
-	if note.Failures+1 == tries && !claim.HasSaved() { // The state may be what kills the job.
+	if note.Failures+1 == tries && note.Saved != nil && !claim.HasSaved() { // The state may be what kills the job.
+		m.endCopyOf(claim)
 		note.Saved = nil
 	}
 	note.Error = ""

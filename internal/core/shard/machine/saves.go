@@ -32,10 +32,11 @@ func (m *Machine) storeSave(space uint64, save *command.Save) (refusal command.S
 	if claim == nil {
 		return command.SaveClaimLost
 	}
-	note := claim.Note()
+	holder := m.holderOf(claim)
+	note := holder.Note()
 	put, sealed := m.sealedPutsOf(save)
 	switch {
-	case note.Saved != nil && save.Serial <= note.Saved.Serial: // This state or a later one is stored.
+	case m.madeLastSave(claim) && save.Serial <= note.Saved.Serial: // This state or a later one is stored.
 	case !m.maySave(claim):
 		refusal = command.SaveShadowed
 	case save.Refusal != 0:
@@ -52,10 +53,11 @@ func (m *Machine) storeSave(space uint64, save *command.Save) (refusal command.S
 		for _, p := range sealed {
 			state.Sealed = append(state.Sealed, m.storeForSave(p))
 		}
+		m.beforeSave(claim, &note)
 		note.Saved = m.saves.Replace(space, note.Saved, &state)
 		note.Failures -= note.Preemptions
 		note.Losses, note.Interruptions, note.Preemptions = 0, 0, 0
-		m.replaceNote(claim, note)
+		m.replaceNote(holder, note)
 		return 0
 	}
 	if put != nil {
@@ -63,9 +65,6 @@ func (m *Machine) storeSave(space uint64, save *command.Save) (refusal command.S
 	}
 	return refusal
 }
-
-// maySave reports whether a claim is the only one on its job.
-func (m *Machine) maySave(claim *Claim) bool { return !m.HasCopy(claim) }
 
 // sealedPutsOf returns the state that a save names, or nil, and its claim's other sealed values that are no states.
 func (m *Machine) sealedPutsOf(save *command.Save) (state *putRecord, others []*putRecord) {

@@ -13,7 +13,10 @@ import (
 
 // A job may have two claims: its holder, and a second copy that began later. Only the holder stands for the job. It has the
 // note, and it alone is counted and listed. The copy has a lease and values of its own, and takes the holder's place if that
-// ends first. So a job is finished, handed back or parked only through its last claim. models/saves.pml checks this.
+// ends first. So a job is finished, handed back or parked only through its last claim.
+//
+// A copy begins from the job's save, and only the copy may save while it runs, so each stored state descends from the one before.
+// Once it has saved, the holder may still finish, but can never save again. models/saves.pml checks all this.
 
 // claimCopy makes a second claim on a job, in place of the one that it may have.
 func (m *Machine) claimCopy(c *command.ClaimCopy, _ *command.Pick) command.Outcome {
@@ -22,21 +25,32 @@ func (m *Machine) claimCopy(c *command.ClaimCopy, _ *command.Pick) command.Outco
 		pair.Holder != c.Holder || pair.Copy != c.Replaces || pair.IsOutOfTries || m.hasMostClaims(c.Space) {
 		return command.Outcome{Status: command.Missed}
 	}
-	if earlier := m.copyOf(holder); earlier != nil {
-		m.removeClaim(earlier)
+	if pair.HasSaved { // The earlier copy is the run that the new one descends from.
+		holder = m.copyOf(holder)
+		m.promoteCopy(holder, m.holderOf(holder).Note())
 	}
+	m.endCopyOf(holder)
 	// The tuple is cloned, or the copy would keep its holder's whole batch in memory.
 	outcome := command.Outcome{Status: command.Done, Count: 1, Secret: c.Secret, Tuples: bytes.Clone(holder.Tuple), Priority: holder.Bag().Priority()}
 	m.claims.add(c.Secret, m.originOf(c.Client), holder.Bag(), &c.Lease, 1, outcome.Tuples)
 	second := m.claims.get(c.Secret)
 	second.comebacks = holder.comebacks
 	m.claims.markAsCopy(second)
-	pair = m.copies.Of(holder.Secret())
-	pair.Copy = c.Secret
+	isPromoted := holder.Secret() != c.Holder
+	if pair = m.copies.Of(holder.Secret()); isPromoted {
+		pair.Ended++
+	}
+	if pair.Copy, pair.Yields, pair.KeptBefore = c.Secret, c.Yields, 0; holder.Saved() != nil {
+		pair.KeptBefore = holder.Saved().Kept
+	}
 	m.copies.Put(pair)
 
-	note := holder.Note()
-	note.IsSecondCopy = true
+	note := betweenClaims(holder.Note())
+	if holder.client == c.Client { // A worker has replaced its own copy.
+		m.promoteCopy(second, note)
+	} else {
+		note.IsSecondCopy = true
+	}
 	outcome.Notes = []wire.Note{note}
 	return outcome
 }
@@ -77,10 +91,14 @@ func (m *Machine) unpair(claim *Claim) {
 		m.copies.Put(pair)
 		return
 	}
-	if second := m.copyOf(claim); second != nil {
+	m.endCopyOf(claim)
+	m.copies.Delete(claim.Secret())
+}
+
+func (m *Machine) endCopyOf(holder *Claim) {
+	if second := m.copyOf(holder); second != nil {
 		m.removeClaim(second)
 	}
-	m.copies.Delete(claim.Secret())
 }
 
 // promoteCopy ends a holder's claim, and has its copy stand for the job, with this note.
@@ -88,8 +106,11 @@ func (m *Machine) promoteCopy(second *Claim, note wire.Note) {
 	holder, pair := m.holderOf(second), m.copies.Of(second.Secret())
 	m.copies.Delete(pair.Holder)
 	m.claims.promote(second)
+	if !pair.HasSaved {
+		note = betweenClaims(note)
+	}
 	if note != (wire.Note{}) {
-		m.claims.setNote(second, betweenClaims(note))
+		m.claims.setNote(second, note)
 		m.unsave(second)
 		m.Groups.NoteDeparture(second.Bag(), &note, -1)
 		m.saves.Taken(second.Bag().Space(), &note, -1)
@@ -107,26 +128,36 @@ func (m *Machine) otherClaim(claim *Claim) *Claim {
 	return m.copyOf(claim)
 }
 
-// endOneOfTwo removes one of a job's two claims, and leaves the job's note as it is.
-func (m *Machine) endOneOfTwo(claim *Claim) { m.endsOneOfTwo(claim, claim.Note(), false) }
+// endOtherClaim leaves a claim alone on its job, which is about to end or go back.
+func (m *Machine) endOtherClaim(claim *Claim) {
+	if claim.IsCopy() {
+		m.promoteCopy(claim, m.holderOf(claim).Note())
+	} else {
+		m.endCopyOf(claim)
+	}
+}
 
 // takeBackOtherClaim lets a take-back of either claim bring the job back.
 func (m *Machine) takeBackOtherClaim(claim *Claim) {
 	if other := m.otherClaim(claim); other != nil {
 		m.takenBack.add(other.Secret())
-		m.endOneOfTwo(other)
+		m.endOtherClaim(claim)
 	}
 }
 
 // endsOneOfTwo ends a claim without a result, and reports true, if its job has another. note is what that
-// ending makes of the job's note, and has an Error if it is the last try. A copy's ending costs the job nothing.
+// ending makes of the job's note, and has an Error if it is the last try. A copy's ending costs
+// the job nothing. If the copy has saved, the job goes back with that state, from which its holder does not descend.
 func (m *Machine) endsOneOfTwo(claim *Claim, note wire.Note, isLastTry bool) bool {
 	second := m.copyOf(claim)
 	switch second {
 	case nil:
 		return false
 	case claim:
-		m.removeClaim(second)
+		holder, hasSaved := m.holderOf(second), m.madeLastSave(second)
+		if m.removeClaim(second); hasSaved {
+			m.handBackAhead(holder, holder.Note(), 0)
+		}
 	default:
 		m.promoteCopy(second, note)
 		if pair := m.copies.Of(second.Secret()); isLastTry {
@@ -142,6 +173,46 @@ func (m *Machine) isOutOfTries(claim *Claim) bool {
 	return claim.run.lease.SecondCopies && m.copies.Of(claim.Secret()).IsOutOfTries
 }
 
+// SaveOf returns the last save of a claim's job, or nil.
+func (m *Machine) SaveOf(claim *Claim) *wire.Saved { return m.holderOf(claim).Saved() }
+
+// madeLastSave reports whether the job's last save, and so its serial, is this claim's.
+func (m *Machine) madeLastSave(claim *Claim) bool {
+	if !m.HasCopy(claim) {
+		return claim.HasSaved()
+	}
+	return m.holderOf(claim).HasSaved() && m.copies.Of(claim.Secret()).HasSaved == claim.IsCopy()
+}
+
+// maySave reports whether a claim is the youngest on its job, or has only a copy that yields to it.
+func (m *Machine) maySave(claim *Claim) bool {
+	if !m.HasCopy(claim) || claim.IsCopy() {
+		return true
+	}
+	pair := m.copies.Of(claim.Secret())
+	return pair.Yields && !pair.HasSaved
+}
+
+// beforeSave is for a save that is about to be stored in this note.
+func (m *Machine) beforeSave(claim *Claim, note *wire.Note) {
+	if !claim.run.lease.SecondCopies {
+		return
+	}
+	gap := m.describe(claim, m.Stamp).Silence
+	m.noteInRecords(claim.Bag(), func(r *straggler.Record) { r.Saved(gap) })
+	if !claim.IsCopy() {
+		m.endCopyOf(claim)
+	}
+	before := m.copies.Of(claim.Secret())
+	pair := before
+	if pair.HasSaved = claim.IsCopy(); pair.IsOutOfTries && note.Preemptions > 0 { // The save takes those tries back.
+		pair.IsOutOfTries, note.Error = false, ""
+	}
+	if pair != before {
+		m.copies.Put(pair)
+	}
+}
+
 // winJob comes just before a claim's finish.
 func (m *Machine) winJob(claim *Claim) {
 	if !claim.run.lease.SecondCopies {
@@ -152,7 +223,10 @@ func (m *Machine) winJob(claim *Claim) {
 	if loser := m.otherClaim(claim); loser != nil {
 		other = new(m.describe(loser, m.Stamp))
 		m.outrun.add(loser.Secret())
-		m.endOneOfTwo(loser)
+		if pair := m.copies.Of(claim.Secret()); pair.HasSaved && !claim.IsCopy() {
+			m.saves.DropKept(claim.Bag().Space(), claim.Saved(), pair.KeptBefore)
+		}
+		m.endOtherClaim(claim)
 	}
 	m.noteInRecords(claim.Bag(), func(r *straggler.Record) {
 		if r.Finish(&run); other != nil {
@@ -167,8 +241,14 @@ func (m *Machine) noteInRecords(bag store.BagKey, change func(*straggler.Record)
 
 // describe returns the times of one run.
 func (m *Machine) describe(claim *Claim, now uint64) straggler.Job {
+	const mostRanMillis = 1 << 40 // The run time is a client's word, and sums of it must not overflow.
 	age := claim.Age(now)
-	return straggler.Job{Holder: claim.Secret(), Worker: claim.client, Age: age, Spent: age, Silence: age}
+	run := straggler.Job{Holder: claim.Secret(), Worker: claim.client, Age: age, Spent: age, Silence: age}
+	if saved := m.SaveOf(claim); saved != nil {
+		run.Silence = min(age, now-min(now, saved.Stamp))
+		run.Spent = min(saved.RanMillis, mostRanMillis) + run.Silence
+	}
+	return run
 }
 
 // DescribeRun returns what a survey needs to know of a holder's job.

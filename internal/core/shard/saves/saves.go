@@ -141,9 +141,18 @@ func (b *Book) keep(space uint64, saved *wire.Saved, values []command.OwnedValue
 	}
 }
 
+// DropKept deletes all but the first values that a job's saves have kept, because the run that put them has lost to another.
+func (b *Book) DropKept(space uint64, saved *wire.Saved, first uint32) {
+	b.shard.DeleteValues(b.removeKeptFrom(space, saved, first))
+}
+
 // removeKept returns the kept values, which the job no longer owns here.
-func (b *Book) removeKept(space uint64, saved *wire.Saved) (values []command.OwnedValue) {
-	for place := range saved.Kept {
+func (b *Book) removeKept(space uint64, saved *wire.Saved) []command.OwnedValue {
+	return b.removeKeptFrom(space, saved, 0)
+}
+
+func (b *Book) removeKeptFrom(space uint64, saved *wire.Saved, first uint32) (values []command.OwnedValue) {
+	for place := first; place < saved.Kept; place++ {
 		key := ownedKey(saved, place)
 		if record, exists := b.store.Get(space, key); exists {
 			values = append(values, decodeOwned(record))

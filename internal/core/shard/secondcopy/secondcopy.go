@@ -32,6 +32,10 @@ type Pair struct {
 	Copy   uint64 `msg:"c,omitempty"`
 	// HasSaved is set once that copy has saved, so that the holder no longer descends from the job's save.
 	HasSaved bool `msg:"s,omitempty"`
+	// KeptBefore is how many values the job's saves had kept when that copy began.
+	KeptBefore uint32 `msg:"k,omitempty"`
+	// Yields is that of the copy's command.
+	Yields bool `msg:"y,omitempty"`
 	// Ended counts the copies that have ended. Copier is the client of the last, and EndedAt the stamp of its end.
 	Ended   uint32 `msg:"n,omitempty"`
 	Copier  uint64 `msg:"w,omitempty"`
