@@ -189,3 +189,12 @@ func TestAGatewayIsToldOfEndedClaimsUntilItHasHeard(t *testing.T) {
 	g.beatFor(time.Second)
 	require.ElementsMatch(t, []uint64{g.connection, claims[1], g.connection, claims[2]}, r.do(&command.Heartbeat{Token: g.token, Heard: 1}).Claims)
 }
+
+// A gateway reports a claim twice if the client has both listed it and won it again, by a retry.
+func TestAClaimThatIsReportedTwiceLeavesTheNextOneItsKeeper(t *testing.T) {
+	r := newRig(t, 1)
+	claims, g := r.startCampaign(2, 2), &gatewayRig{rig: r, connection: 2}
+	g.report(command.ConnectionOpen, command.ClaimKnown, claims[0], claims[0], claims[1])
+	r.do(command.SettleOne(*command.RequestOf(r.request(&command.Take{})), wire.EndTakeBack, claims[1], ""))
+	require.Equal(t, []uint64{g.connection, claims[1]}, g.do(&command.Heartbeat{Token: g.token}).Claims, "the gateway was not told of the end")
+}

@@ -37,7 +37,7 @@ func (l *Leader) keep(claim *machine.Claim, r *reporter, h *command.Holding, las
 		return false
 	}
 	k := *last
-	if k == nil {
+	if k == nil || k.claims == 0 { // A keeper ends with its last claim, which may have got a timer since.
 		if k = r.keepers[h.Connection]; k == nil {
 			k = &keeper{reporter: r, connection: h.Connection, key: key, mark: l.Machine.NewMark()}
 			r.keepers[h.Connection], ks.byMark[k.mark] = k, k
