@@ -24,6 +24,9 @@ func newClock(e env.Env) *Clock {
 // Now never goes back.
 func (c *Clock) Now() uint64 { return c.offset + uint64(c.env.Now()/time.Millisecond) }
 
+// Offset changes only when the clock jumps.
+func (c *Clock) Offset() uint64 { return c.offset }
+
 // Observe moves the clock forward to stamp. Small differences are left alone, or
 // rounding would make two nodes push each other ahead.
 func (c *Clock) Observe(stamp uint64) {

@@ -125,6 +125,7 @@ const (
 	KindFindOpenJobs Kind = 112
 
 	KindClaimCopy      Kind = 136
+	KindBreak          Kind = 137
 	KindFindStragglers Kind = 200
 
 	KindCheckPieces Kind = 108
@@ -259,6 +260,7 @@ var kinds = [Kinds]struct {
 	KindFindOpenJobs: {empty: empty[FindOpenJobs], since: wire.Version6},
 
 	KindClaimCopy:      {empty: empty[ClaimCopy], since: wire.Version6, cost: sized(Cost{Class: Plain})},
+	KindBreak:          {empty: empty[Break], since: wire.Version6},
 	KindFindStragglers: {empty: empty[FindStragglers], since: wire.Version6},
 
 	KindBeginPut:    {empty: empty[BeginPut], since: wire.Version4, cost: costOfWrite, grows: growthOfPut, needsSettings: true},

@@ -9,7 +9,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple FindStragglers ClaimCopy
+//msgp:tuple FindStragglers ClaimCopy Break
 
 // FindStragglers is never logged. Its answer's Body is the straggler.Findings on the query's running jobs.
 type FindStragglers struct {
@@ -29,7 +29,11 @@ type ClaimCopy struct {
 	Secret uint64
 }
 
+// Break says that the time from a stamp to its entry's may be no job's own, since the shard had no leader, or the clock has jumped.
+type Break struct{ From uint64 }
+
 //revive:disable:exported
 
 func (*FindStragglers) Kind() Kind { return KindFindStragglers }
 func (*ClaimCopy) Kind() Kind      { return KindClaimCopy }
+func (*Break) Kind() Kind          { return KindBreak }

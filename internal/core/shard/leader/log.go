@@ -45,6 +45,8 @@ type log struct {
 	version uint32
 	// movedAt is when an entry was last applied, or sent while none was in flight.
 	movedAt time.Duration
+	// clockOffset is how far the cluster's clock was ahead of this node's at the last proposal.
+	clockOffset uint64
 }
 
 type entry struct {
@@ -93,6 +95,7 @@ func (l *leader) propose(c *call) {
 		l.run(handlers[c.Kind].diskFull, c)
 	}
 	l.reachVersion(max(command.VersionOf(c.Encoded), command.Needs(c.Command)))
+	l.followClock()
 	g := &l.log
 	if n := len(g.unsent); n == 0 || g.unsent[n-1].isFull() {
 		g.unsent = append(g.unsent, entry{data: machine.BeginEntry(l.host.takeBuffer(), l.term.Links.Clock.Now())})

@@ -12,7 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// A leader keeps nothing about second copies. A gateway's scout chooses them, and the machine checks that choice when it is applied.
+// A leader keeps no state for second copies. A gateway's scout chooses them, and the machine checks that choice when it is applied.
 
 // surveyCost is the budget that a survey's look at one claim uses up.
 const surveyCost = 4
@@ -65,4 +65,21 @@ func (l *leader) serveClaimCopy(c *call, asked *command.ClaimCopy) {
 	asked.Secret = l.match.SecretFor(&c.matching)
 	c.Become(asked)
 	l.propose(c)
+}
+
+// logBreak keeps the time since a stamp out of the lengths of the running jobs. One as short as an election does no harm.
+func (l *leader) logBreak(from uint64) {
+	const leastMillis = 2000
+	if l.term.Links.Clock.Now() > from+leastMillis && l.machine.MayTimeJobs() {
+		l.log.endEntry() // Its stamp may be from before the break.
+		l.proposeOwn(&command.Break{From: from})
+	}
+}
+
+// followClock comes before each proposal, and logs a jump of the cluster's clock.
+func (l *leader) followClock() {
+	if clock, before := l.term.Links.Clock, l.log.clockOffset; clock.Offset() != before {
+		l.log.clockOffset = clock.Offset()
+		l.logBreak(clock.Now() - (clock.Offset() - before))
+	}
 }

@@ -50,6 +50,7 @@ func (m *Machine) Claimed(bag store.BagKey) (count int) {
 func (m *Machine) ClaimedBags() iter.Seq[store.BagKey] { return maps.Keys(m.claims.bags) }
 
 func (m *Machine) addClaims(bag store.BagKey, client uint64, lease *wire.Lease, haul *command.Outcome) {
+	m.hasCopyable = m.hasCopyable || lease.SecondCopies
 	m.Caps.NoteClaimed(bag)
 	m.claims.add(haul.Secret, m.originOf(client), bag, lease, int(haul.Count), haul.Tuples)
 	for _, note := range haul.Notes {

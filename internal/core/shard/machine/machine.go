@@ -82,11 +82,13 @@ type Machine struct {
 	takenBack takenBack
 	outrun    takenBack
 	copies    *secondcopy.Table
-	stages    *stages.Marks
-	puts      puts
-	pieces    pieces
-	saves     *saves.Book
-	lengths   map[store.BagKey]*jobLengths
+	// hasCopyable is set once this process has known a claim that allows second copies.
+	hasCopyable bool
+	stages      *stages.Marks
+	puts        puts
+	pieces      pieces
+	saves       *saves.Book
+	lengths     map[store.BagKey]*jobLengths
 
 	// expected is what Prefetch is to read, and prefetched keeps those reads from being optimized away.
 	expected   expected

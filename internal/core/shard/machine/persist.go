@@ -147,6 +147,7 @@ func (m *Machine) load() {
 // loadClaims returns their weight.
 func (m *Machine) loadClaims(record *claimRecord) (weight int) {
 	count := 1 + record.More
+	m.hasCopyable = m.hasCopyable || record.Lease.SecondCopies
 	m.claims.add(record.Secret, claimOrigin{record.Client, record.Stamp}, m.BagOf(record.Space, wire.Waiting.At(record.Priority), record.Tuple), &record.Lease, count, record.Tuple)
 	for claim := range m.ClaimsFrom(record.Secret, uint64(count)) {
 		if record.Note != (wire.Note{}) {

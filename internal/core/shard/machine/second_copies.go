@@ -198,7 +198,7 @@ func (m *Machine) beforeSave(claim *Claim, note *wire.Note) {
 	if !claim.run.lease.SecondCopies {
 		return
 	}
-	gap := m.describe(claim, m.Stamp).Silence
+	gap := m.describe(claim, m.ownTimeSince).Silence
 	m.noteInRecords(claim.Bag(), func(r *straggler.Record) { r.Saved(gap) })
 	if !claim.IsCopy() {
 		m.endCopyOf(claim)
@@ -218,10 +218,10 @@ func (m *Machine) winJob(claim *Claim) {
 	if !claim.run.lease.SecondCopies {
 		return
 	}
-	run := m.describe(claim, m.Stamp)
+	run := m.describe(claim, m.ownTimeSince)
 	var other *straggler.Job
 	if loser := m.otherClaim(claim); loser != nil {
-		other = new(m.describe(loser, m.Stamp))
+		other = new(m.describe(loser, m.ownTimeSince))
 		m.outrun.add(loser.Secret())
 		if pair := m.copies.Of(claim.Secret()); pair.HasSaved && !claim.IsCopy() {
 			m.saves.DropKept(claim.Bag().Space(), claim.Saved(), pair.KeptBefore)
@@ -239,13 +239,19 @@ func (m *Machine) noteInRecords(bag store.BagKey, change func(*straggler.Record)
 	m.copies.Note(bag, m.Tallies.FinishedIn(bag.Plain()) > 1, change)
 }
 
+// ownTimeSince leaves out the breaks. Otherwise one outage would make a bag's jobs seem long for the rest of its campaign.
+func (m *Machine) ownTimeSince(stamp uint64) uint64 { return m.copies.TimeBetween(stamp, m.Stamp) }
+
+// MayTimeJobs reports false if no claim in force allows second copies.
+func (m *Machine) MayTimeJobs() bool { return m.hasCopyable && m.claims.count > 0 }
+
 // describe returns the times of one run.
-func (m *Machine) describe(claim *Claim, now uint64) straggler.Job {
+func (m *Machine) describe(claim *Claim, since func(stamp uint64) uint64) straggler.Job {
 	const mostRanMillis = 1 << 40 // The run time is a client's word, and sums of it must not overflow.
-	age := claim.Age(now)
+	age := since(claim.Stamp())
 	run := straggler.Job{Holder: claim.Secret(), Worker: claim.client, Age: age, Spent: age, Silence: age}
 	if saved := m.SaveOf(claim); saved != nil {
-		run.Silence = min(age, now-min(now, saved.Stamp))
+		run.Silence = min(age, since(saved.Stamp))
 		run.Spent = min(saved.RanMillis, mostRanMillis) + run.Silence
 	}
 	return run
@@ -253,11 +259,12 @@ func (m *Machine) describe(claim *Claim, now uint64) straggler.Job {
 
 // DescribeRun returns what a survey needs to know of a holder's job.
 func (m *Machine) DescribeRun(holder *Claim, now uint64) straggler.Job {
-	job, pair := m.describe(holder, now), m.copies.Of(holder.Secret())
-	job.Ended, job.Copier, job.Since = pair.Ended, pair.Copier, now-min(now, pair.EndedAt)
+	since := func(stamp uint64) uint64 { return now - min(now, stamp) }
+	job, pair := m.describe(holder, since), m.copies.Of(holder.Secret())
+	job.Ended, job.Copier, job.Since = pair.Ended, pair.Copier, since(pair.EndedAt)
 	if second := m.copyOf(holder); second != nil {
 		job.Copy, job.Copier, job.Since = second.Secret(), second.client, second.Age(now)
-		job.Silence = m.describe(second, now).Silence
+		job.Silence = m.describe(second, since).Silence
 	}
 	return job
 }

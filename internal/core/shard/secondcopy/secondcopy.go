@@ -52,6 +52,7 @@ type Table struct {
 	// records has those of bags, and of families under keys that lack the first field. unsaved lists those that have changed or gone.
 	records map[store.BagKey]*straggler.Record
 	unsaved map[store.BagKey]bool
+	breaks  breaks
 }
 
 // Load returns the table that a shard has saved.
@@ -67,6 +68,7 @@ func Load(s *store.Shard) *Table {
 		mustDecode(record.UnmarshalMsg(value))
 		t.records[store.BagKey(key[len(recordPrefix):])] = record
 	})
+	t.loadBreaks()
 	return t
 }
 
