@@ -80,6 +80,40 @@ func TestTheWaitForAShortCampaignEndsSoonAfterIt(t *testing.T) {
 	})
 }
 
+// leaver counts the workers that have heard of their campaign's end.
+type leaver struct{ left *int }
+
+func (l leaver) Reply(_ *wire.Request, reply *wire.Reply) {
+	if reply.Final() && reply.Code == "" {
+		*l.left++
+	}
+}
+
+func TestAWholeFleetHearsOfItsCampaignsEndWithinASecond(t *testing.T) {
+	t.Parallel()
+	playOnSmallCluster(t, 1, 1, 1, func(s *simulation, task *world.Task, c *client) {
+		const workers = 6000
+		job, v, left := encode("job", 1), s.servers[0], 0
+		c.must(task, wire.Request{Op: wire.OpOut, Tuples: job})
+		for i := range uint64(workers) {
+			wait := &wire.Request{Op: wire.OpWait, Space: s.space, Seq: 1, Pattern: job}
+			if i%2 == 0 {
+				wait.Judging = &wire.Judging{HasClaimed: true}
+			}
+			v.Life().Post(func() {
+				worker, _ := v.node.Gateway().Connect(leaver{&left}, &wire.Hello{Version: wire.Version, Client: 1000 + i})
+				worker.Handle(v.node.Gateway().Prepare(wait, v.node.Cluster().View()))
+			})
+		}
+		task.Sleep(2*time.Second, 2*time.Second)
+		s.require(left == 0, "a wait ended before its job", s.openCalls)
+		c.must(task, wire.Request{Op: wire.OpIn, Pattern: job})
+		if !task.Await(time.Second, func() bool { return left == workers }) {
+			s.Failf("only %d of %d workers have heard", left, workers)
+		}
+	})
+}
+
 func TestEveryNodeOfARingServes(t *testing.T) {
 	t.Parallel()
 	_, err := perform(1, nil, func(s *simulation, task *world.Task) {

@@ -89,9 +89,10 @@ func (o *verdict) awaitQuiet() {
 	o.room.prober.Join(&o.seat, o.scope, probes.ForWork, func(outcome *command.Outcome) {
 		switch outcome.Status {
 		case command.None:
+			o.wakeOthers()
 			o.readMarks(o.examine)
 		case command.Done:
-			o.noteWork(func() { o.lookAgain(o.awaitQuiet) })
+			o.noteWork(func() { o.pauseForWork(o.awaitQuiet) })
 		default:
 			o.Conclude(0, outcome)
 		}

@@ -2,6 +2,7 @@
 package campaign
 
 import (
+	"container/list"
 	"slices"
 	"time"
 
@@ -17,14 +18,6 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// A wait looks again after waitPollEvery while there is work, or more slowly if this node has so many
-// that they would look more often than once in waitPollGap.
-const waitPollEvery, waitPollGap = 100 * time.Millisecond, 500 * time.Microsecond
-
-// A short campaign should not take a whole waitPollEvery. So a wait's first pauses double from firstWaitPause,
-// as long as this node averages no more than one such early look in earlyPollGap.
-const firstWaitPause, earlyPollGap = 4 * time.Millisecond, 4 * time.Millisecond
-
 // Room has the waits of one gateway.
 type Room struct {
 	*kernel.Gateway
@@ -33,10 +26,14 @@ type Room struct {
 	lastWaitPoll time.Duration
 	// earlyPollsUntil is how far ahead the allowance for the early looks of waits is spent.
 	earlyPollsUntil time.Duration
+	// pauses has the waits that have found work, by their stages.
+	pauses map[kernel.QueryKey]*list.List
 }
 
 // New returns the room of one gateway.
-func New(g *kernel.Gateway, prober *probes.Room) *Room { return &Room{Gateway: g, prober: prober} }
+func New(g *kernel.Gateway, prober *probes.Room) *Room {
+	return &Room{Gateway: g, prober: prober, pauses: map[kernel.QueryKey]*list.List{}}
+}
 
 // OperationFor returns the operation of a wait, or of a request that links stages.
 func (g *Room) OperationFor(r *wire.Request) kernel.Operation {
@@ -58,8 +55,9 @@ type wait struct {
 	room  *Room
 	scope probes.Scope
 	seat  probes.Seat
-	// pause is the last that it has asked for.
-	pause time.Duration
+	// pause is the last that it has asked for, and paused is nil unless that is still under way.
+	pause  time.Duration
+	paused *pause
 }
 
 func (o *wait) Validate(p *kernel.Preparer) error {
@@ -96,7 +94,10 @@ func (o *wait) awaitLoadsOf(name any) {
 	}
 }
 
-func (o *wait) Leave() { o.seat.Leave() }
+func (o *wait) Leave() {
+	o.seat.Leave()
+	o.stopPausing()
+}
 
 func (o *wait) Needs(shards func(uint32) bool) bool { return o.seat.Needs(shards) }
 
@@ -104,9 +105,10 @@ func (o *wait) Start() {
 	o.room.prober.Join(&o.seat, o.scope, probes.ForWork, func(outcome *command.Outcome) {
 		switch outcome.Status {
 		case command.None:
+			o.wakeOthers()
 			o.Reply(&wire.Reply{Lacks: o.lack()})
 		case command.Done:
-			o.lookAgain(o.Start)
+			o.pauseForWork(o.Start)
 		default:
 			o.Conclude(0, outcome)
 		}
@@ -119,16 +121,4 @@ func (o *wait) lack() wire.Lack {
 		return o.seat.Lack() &^ wire.LacksOtherNumbers
 	}
 	return o.seat.Lack()
-}
-
-func (o *wait) lookAgain(look func()) {
-	g, now := o.room, o.Gateway.Env.Now()
-	o.pause = min(max(2*o.pause, firstWaitPause), waitPollEvery)
-	if o.pause < waitPollEvery && g.earlyPollsUntil <= now+waitPollEvery {
-		g.earlyPollsUntil = max(g.earlyPollsUntil, now) + earlyPollGap
-		o.Later(o.pause, look)
-		return
-	}
-	g.lastWaitPoll = max(g.lastWaitPoll+waitPollGap, now+waitPollEvery)
-	o.Later(g.lastWaitPoll-now, look)
 }

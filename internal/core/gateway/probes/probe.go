@@ -77,6 +77,9 @@ type Scope struct {
 	stages []stage
 }
 
+// Key is the same for scopes with the same stages.
+func (s *Scope) Key() kernel.QueryKey { return s.key.QueryKey }
+
 // EmptyScope has no pattern yet.
 func EmptyScope(space uint64, area wire.Area) Scope {
 	return Scope{key: probeKey{QueryKey: kernel.QueryKey{Space: space, Area: area}}}
