@@ -16,4 +16,4 @@ fi
 cd "$(dirname "$0")/.."
 cp -r --parents internal/tools/bench/{fleet,ledger,screen} internal/tools/cli/bench_{fleet,campaigns}.go "$tree"
 cd "$tree"
-go build -buildvcs=false -o "$output" ./cmd/shardline
+go build -tags release05 -buildvcs=false -o "$output" ./cmd/shardline

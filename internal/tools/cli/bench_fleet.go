@@ -39,7 +39,7 @@ boot. The benchmark needs Linux.
 
 On a running cluster it makes the space bench-fleet, and drops it if all checks pass. With --meet,
 the machines run on other computers, one for each site. Give those the same flags, and --run-site.`,
-		Example: `  shardline bench fleet --campaign simulations --compress 480 --kill-leader
+		Example: `  shardline bench fleet --campaign simulations --compress 480 --slots 2000 --state-bytes 50000 --kill-leader
   shardline bench fleet --slots 100000 --duration 3m --preempt 30 --kill-leader
   shardline bench fleet --duration 2m --site share=3 --site rtt=80ms,mbit=1000,cut-at=30s,cut-for=1m`,
 		Args: cobra.NoArgs,
@@ -51,7 +51,7 @@ the machines run on other computers, one for each site. Give those the same flag
 		},
 	}
 	cmd.Flags().StringVar(&own.campaign, "campaign", "", "take the other flags' defaults from a whole campaign on spot machines: "+fleetCampaignNames)
-	cmd.Flags().UintVar(&own.compression, "compress", 1, "divide that campaign's times by this `number`; the cluster's own, such as leases, stay as they are")
+	cmd.Flags().UintVar(&own.compression, "compress", 1, "divide that campaign's times by this `number`, and leases too, down to 1s")
 	addFleetFlags(cmd.Flags(), &config)
 	cmd.Flags().UintVar(&own.nodeCores, "node-cores", 0, "the most cores that each node runs Go code on (default: all)")
 	cmd.Flags().IntVar(&own.site, "run-site", 0, "run only the machines of the site with this `number`, from 0, and report to --meet")
@@ -92,6 +92,9 @@ func addFleetFlags(set *pflag.FlagSet, c *fleet.Config) {
 	set.Float64Var(&c.Sigma, "sigma", 0.6, "of the jobs' log-normal lengths; a higher one gives a longer tail")
 	set.DurationVar(&c.ShortestJob, "shortest-job", 0, "leave out the lengths below this")
 	set.DurationVar(&c.LongestJob, "longest-job", 0, "and those above this (default: none)")
+	set.DurationVar(&c.SaveEvery, "save-every", 0, "jobs save their progress this often, and at a notice (default: never)")
+	set.IntVar(&c.StateBytes, "state-bytes", 1000, "the size of what they save")
+	set.BoolVar(&c.SecondCopies, "second-copies", false, "let idle slots run second copies of the jobs that are behind")
 	set.IntVar(&c.Keys, "params", screen.Params, "parameters, of which each job reads one")
 	set.IntVar(&c.ParamBytes, "param-bytes", 0, "bytes to add to each parameter")
 	set.DurationVar(&c.ParamChange, "param-change", 0, "replace one parameter this often (default: never)")
@@ -108,6 +111,8 @@ func addFleetFlags(set *pflag.FlagSet, c *fleet.Config) {
 	set.Float64Var(&p.CrashedPercent, "crashed", 0, "`percent` of them that get none but close their connections; the rest vanish")
 	set.DurationVar(&p.Notice, "notice", 30*time.Second, "how long a machine with notice has to end its worker")
 	set.DurationVar(&p.Grace, "grace", 0, "how long its running jobs may go on")
+	set.DurationVar(&c.HangUpAfter, "hang-up-after", 0, "close a vanished machine's connections after this long (default: the nodes find out, in about 10s)")
+	set.DurationVar(&c.Lease, "lease", 0, "the simulated workers' lease (default: the library's)")
 	set.DurationVar(&p.ReplaceAfter, "replace-after", 10*time.Second, "time from a wave to its replacements' boot")
 
 	set.BoolVar(&c.TLS, "tls", true, "use TLS and tokens")

@@ -35,12 +35,26 @@ type run struct {
 	Fate   fate
 	// Length is what the job needs on a healthy machine. A busy load generator lets it end later. Reported is when its fate was known.
 	Length, Start, End, Reported time.Duration
+
+	// ID is 0 unless the run could save. It began From a state, once IsRestored, and was Paused for restoring and saving.
+	ID         uint64
+	From       position
+	IsRestored bool
+	Paused     time.Duration
+	// Saves counts its saves, of which the last reached the position Saved. At ConfirmedAt it knew that a state of Confirmed was stored.
+	Saves                         int
+	Saved, Confirmed, ConfirmedAt time.Duration
+	// handedOn is the part of its work that the job's counted run descends from.
+	handedOn time.Duration
 }
+
+// due is when the run ends, unless it is cut short or paused again.
+func (r *run) due() time.Duration { return r.Start + r.Paused + r.Health.stretch(r.Length-r.From.At) }
 
 // timeSpent is the slot time of some machines, in seconds.
 type timeSpent struct {
-	paid, idle, overrun float64
-	onRuns              [fates]float64
+	paid, idle, overrun, paused float64
+	onRuns                      [fates]float64
 }
 
 // paidLife is the time for which a machine was on.
@@ -91,8 +105,8 @@ func (s series) seconds(from, to time.Duration) (sum float64) {
 // siteAccount is where the time of one site went, or that of one kind of machine, or of the healthy or sick ones.
 type siteAccount struct {
 	Site
-	paid, overrun series
-	spent         [fates]series
+	paid, overrun, paused series
+	spent                 [fates]series
 	// useful is the seconds that its counted jobs need on a healthy machine.
 	useful float64
 	// finishes counts the stored runs by step.
@@ -106,6 +120,8 @@ func spentBetween(sites []*siteAccount, from, to time.Duration) (t timeSpent) {
 	for _, s := range sites {
 		paid := s.paid.seconds(from, to)
 		t.paid, t.idle, t.overrun = t.paid+paid, t.idle+paid, t.overrun+s.overrun.seconds(from, to)
+		paused := s.paused.seconds(from, to)
+		t.paused, t.idle = t.paused+paused, t.idle-paused
 		for f := range fates {
 			seconds := s.spent[f].seconds(from, to)
 			t.onRuns[f], t.idle = t.onRuns[f]+seconds, t.idle-seconds
@@ -120,8 +136,11 @@ type account struct {
 	byKind [kinds]*siteAccount
 	// byHealth has the healthy machines, and then the sick ones.
 	byHealth [2]*siteAccount
-	// doubtful has the complete runs that were not confirmed, by job. One of them may have been stored all the same.
-	doubtful map[int64][]run
+	// open has the runs that cannot be booked yet, by job. A complete one that was not confirmed may have been stored
+	// all the same, and what one has saved is useful if the counted run descends from it.
+	open map[int64][]run
+	// saves counts those that jobs made, and resumes the runs that began from one.
+	saves, resumes int64
 	// runs counts the booked ones.
 	runs [fates]int64
 	// preempted counts the machines that were taken away, and machineSeconds is the time for which all were on.
@@ -132,9 +151,9 @@ type account struct {
 }
 
 func newAccount(c *Config) *account {
-	a, steps := &account{doubtful: map[int64][]run{}}, c.Duration/step
+	a, steps := &account{open: map[int64][]run{}}, c.Duration/step
 	open := func(site Site) *siteAccount {
-		s := &siteAccount{Site: site, paid: make(series, steps), overrun: make(series, steps), finishes: make([]int64, steps)}
+		s := &siteAccount{Site: site, paid: make(series, steps), overrun: make(series, steps), paused: make(series, steps), finishes: make([]int64, steps)}
 		for f := range s.spent {
 			s.spent[f] = make(series, steps)
 		}
@@ -166,29 +185,41 @@ func (a *account) addLife(l paidLife) {
 }
 
 func (a *account) addRun(r run) {
-	if r.Fate == refused || r.Fate == unanswered {
-		a.doubtful[r.Job] = append(a.doubtful[r.Job], r)
+	if r.Fate == refused || r.Fate == unanswered || r.ID != 0 {
+		a.open[r.Job] = append(a.open[r.Job], r)
 	} else {
 		a.book(r)
 	}
 }
 
-// settle books the doubtful runs. If a job has results that no machine heard confirmed, its last complete run counts.
-func (a *account) settle(hasUnconfirmedResults func(job int64) bool) {
-	for job, runs := range a.doubtful {
-		if hasUnconfirmedResults(job) {
-			slices.SortFunc(runs, func(a, b run) int { return cmp.Compare(b.Start, a.Start) })
-			runs[0].Fate, runs[0].Reported = stored, runs[0].End
+// settle books the open runs, and checks the states that they began from. If a job has results that no machine heard
+// confirmed, its last complete run counts.
+func (a *account) settle(hasUnconfirmedResults func(job int64) bool) (err error) {
+	for job, runs := range a.open {
+		slices.SortFunc(runs, func(a, b run) int { return cmp.Compare(b.Start, a.Start) })
+		counted := slices.IndexFunc(runs, func(r run) bool { return r.Fate == stored })
+		if counted < 0 && hasUnconfirmedResults(job) {
+			if counted = slices.IndexFunc(runs, func(r run) bool { return r.Fate <= unanswered }); counted >= 0 {
+				runs[counted].Fate, runs[counted].Reported = stored, runs[counted].End
+			}
 		}
+		if counted >= 0 && a.sites[0].covers(runs[counted].End) {
+			creditSaves(runs, &runs[counted])
+		}
+		err = cmp.Or(err, checkResumes(runs))
 		for _, r := range runs {
 			a.book(r)
 		}
 	}
-	clear(a.doubtful)
+	clear(a.open)
+	return err
 }
 
 func (a *account) book(r run) {
 	a.runs[r.Fate]++
+	if a.saves += int64(r.Saves); r.From.Run != 0 {
+		a.resumes++
+	}
 	if r.Fate == stored {
 		a.longestJob = max(a.longestJob, r.Length)
 	}
@@ -197,11 +228,21 @@ func (a *account) book(r run) {
 	}
 }
 
+func (s *siteAccount) covers(at time.Duration) bool { return int(at/step) < len(s.paid) }
+
+// book puts a run's pauses first, and then the work that it handed on.
 func (s *siteAccount) book(r run) {
-	s.spent[r.Fate].add(r.Start, r.End, 1)
-	s.overrun.add(r.Start+r.Health.stretch(r.Length), r.End, 1)
-	if r.Fate == stored && int(r.End/step) < len(s.paid) {
-		s.useful += r.Length.Seconds()
+	began := min(r.Start+r.Paused, r.End)
+	handedOnAt := began
+	if r.handedOn > 0 {
+		handedOnAt = min(began+r.Health.stretch(r.handedOn), r.End)
+	}
+	s.paused.add(r.Start, began, 1)
+	s.spent[stored].add(began, handedOnAt, 1)
+	s.spent[r.Fate].add(handedOnAt, r.End, 1)
+	s.overrun.add(r.due(), r.End, 1)
+	if s.useful += r.handedOn.Seconds(); r.Fate == stored && s.covers(r.End) {
+		s.useful += (r.Length - r.From.At).Seconds()
 	}
 	if i := int(r.Reported / step); r.Fate == stored && i < len(s.finishes) {
 		s.finishes[i]++

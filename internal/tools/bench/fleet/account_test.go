@@ -30,7 +30,7 @@ func TestLostTimeIsIdleTimeAndRunsThatEndedInVain(t *testing.T) {
 		r.Length, r.Reported = r.End-r.Start, r.End
 		a.addRun(r)
 	}
-	a.settle(func(job int64) bool { return job == 3 })
+	require.NoError(t, a.settle(func(job int64) bool { return job == 3 }))
 	require.Equal(t, bench.Report{
 		"lost_percent": 57.4, "idle_percent": 24.9, "discarded_percent": 27.5, "unstored_percent": 5.0,
 		"counted_percent": 17.5, "killed_percent": 15.0, "stopped_percent": 0.1, "unended_percent": 10.0, "overrun_percent": 0.0,

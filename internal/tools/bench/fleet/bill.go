@@ -32,6 +32,7 @@ func (a *account) bill(ends []ending, steps int, to time.Duration) bench.Report 
 			"killed":    percent(well.onRuns[killed]+well.onRuns[unanswered], paid),
 			"stopped":   percent(well.onRuns[stopped], paid),
 			"discarded": percent(well.onRuns[refused]+well.onRuns[cancelled], paid),
+			"saving":    percent(well.paused, paid),
 			"sick":      percent(sick.paid-a.byHealth[1].useful, paid),
 			"unended":   percent(well.onRuns[unended], paid),
 			"overrun":   percent(well.onRuns[stored]-a.byHealth[0].useful, paid),

@@ -29,7 +29,7 @@ func TestTheBillExcusesNothing(t *testing.T) {
 	require.Equal(t, bench.Report{
 		"paid_s": 100.0, "useful_s": 25.0, "lost_percent": 75.0, "complete": true,
 		"end_s": 16.0, "longest_job_s": 20.0, "last_exit_s": 4.0, "mean_lifetime_s": 90.0,
-		"lost_by_cause": map[string]float64{"idle": 13, "end": 15, "killed": 9, "stopped": 8, "discarded": 4, "sick": 25, "unended": 0, "overrun": 1},
+		"lost_by_cause": map[string]float64{"idle": 13, "end": 15, "killed": 9, "stopped": 8, "discarded": 4, "saving": 0, "sick": 25, "unended": 0, "overrun": 1},
 	}, a.bill([]ending{{EmptyAt: 30 * s, DoneAt: 46 * s}}, 1, 50*s))
 	require.Equal(t, false, a.bill([]ending{{EmptyAt: 30 * s, DoneAt: 46 * s}}, 2, 50*s)["complete"])
 	require.Equal(t, 20.0, a.bill([]ending{{EmptyAt: 30 * s, DoneAt: never}}, 1, 50*s)["end_s"])

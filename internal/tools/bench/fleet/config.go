@@ -80,7 +80,16 @@ type Work struct {
 	Sigma                              float64
 	// ParamBytes is added to each parameter.
 	ParamBytes int
+	// A job saves a state of StateBytes each SaveEvery, unless that is 0.
+	StateBytes int
+	SaveEvery  time.Duration
+	// SecondCopies is the workers' switch for those.
+	SecondCopies bool
+	// Lease is the workers', and the nodes hear of a vanished machine after HangUpAfter. With 0, both are as usual.
+	Lease, HangUpAfter time.Duration
 }
+
+func (w *Work) saves() bool { return canSave && w.SaveEvery > 0 }
 
 // Preemption takes machines away in waves.
 type Preemption struct {
@@ -135,6 +144,9 @@ const mostSlots, mostMachineSlots, mostShare, mostParamBytes = 100_000_000, 10_0
 // By default a run lasts usualDuration, and a whole campaign is given patience times its work as well.
 const usualDuration, patience = time.Minute, 4
 
+// ShortestLease is the least that a cluster allows.
+const ShortestLease = time.Second
+
 // mostLifetimes bounds the plan, which has every machine that a run may need.
 const mostLifetimes = 1000
 
@@ -176,7 +188,7 @@ func (c *Config) check() error {
 		return invalid("--machine-slots must each be from 1 to %d", mostMachineSlots)
 	case c.Collectors < 1 || p.Waves < 1:
 		return invalid("--collectors and --waves must be at least 1")
-	case min(c.Processes, c.Join, c.PythonMachines, c.CommandMachines) < 0 || c.Stock < 0 || min(c.ParamChange, c.PerSlot, p.Notice, p.Grace, p.ReplaceAfter, p.Lifetime) < 0:
+	case min(c.Processes, c.Join, c.PythonMachines, c.CommandMachines) < 0 || c.Stock < 0 || min(c.ParamChange, c.PerSlot, p.Notice, p.Grace, p.ReplaceAfter, p.Lifetime, c.SaveEvery, c.HangUpAfter) < 0:
 		return invalid("no count or time can be negative")
 	case c.JobLength < time.Millisecond || !(c.Sigma >= 0 && c.Sigma <= 3):
 		return invalid("--job-length must be at least 1ms, and --sigma from 0 to 3")
@@ -184,6 +196,10 @@ func (c *Config) check() error {
 		return invalid("--job-length must be from --shortest-job to --longest-job")
 	case c.Keys < 1 || c.Keys > screen.Params || c.ParamBytes < 0 || c.ParamBytes > mostParamBytes:
 		return invalid("--params must be from 1 to %d, and --param-bytes from 0 to %d", screen.Params, mostParamBytes)
+	case c.StateBytes < stateHeaderBytes || c.StateBytes > mostStateBytes:
+		return invalid("--state-bytes must be from %d to %d", stateHeaderBytes, mostStateBytes)
+	case c.Lease != 0 && c.Lease < ShortestLease:
+		return invalid("--lease must be at least %v", ShortestLease)
 	case !isPercent(p.Percent) || !areShares(p.NoticedPercent, p.CrashedPercent) || !areShares(c.SlowPercent, c.HungPercent):
 		return invalid("--preempt must be from 0 to 100, and so must the sums of --noticed and --crashed, and of --slow and --hung")
 	case p.Lifetime > 0 && (p.Percent > 0 || p.Lifetime < c.Duration/mostLifetimes):

@@ -52,12 +52,12 @@ type trial struct {
 	mu      sync.Mutex
 	account *account
 	// longestWaits has the longest wait that was reported in each interval, and lastly after them.
-	longestWaits []time.Duration
-	workerErrors int
+	longestWaits                 []time.Duration
+	workerErrors, failedRestores int
 }
 
 // Run runs the benchmark. The report is nil if it could not start. Otherwise its
-// "verified" says whether every check passed, and the error says which did not.
+// "verified" says whether every check passed, and the error says which did not, or that a whole campaign did not end.
 func Run(ctx context.Context, c Config) (report bench.Report, err error) {
 	if c.Cluster.Dir, err = os.MkdirTemp(c.Cluster.Dir, "shardline-bench-"); err != nil {
 		return nil, err
@@ -113,6 +113,10 @@ func (t *trial) runInSpace(ctx context.Context) (report bench.Report, err error)
 	} else if t.isOutside() {
 		err = t.client.DropSpace(ctx, t.owner.Space)
 	}
+	if err == nil && report["complete"] == false {
+		err = fmt.Errorf("the campaign was not over after the --duration of %v", t.Duration)
+		report["error"] = err.Error()
+	}
 	return report, err
 }
 
@@ -131,7 +135,7 @@ func (t *trial) makeSpace(ctx context.Context) error {
 	return err
 }
 
-// run returns the figures even if the audit fails, provided that the machines ran to the end.
+// run returns the figures even if it is stopped or the audit fails, provided that every process has reported all its machines.
 func (t *trial) run(ctx context.Context) (bench.Report, error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	var collectors sync.WaitGroup
@@ -146,7 +150,12 @@ func (t *trial) run(ctx context.Context) (bench.Report, error) {
 		})
 	}
 	if err := t.work(ctx); err != nil {
-		return bench.Report{"slots": t.Slots}, cmp.Or(context.Cause(ctx), err)
+		err = cmp.Or(context.Cause(ctx), err)
+		if t.account.lastOff == 0 || slices.ContainsFunc(t.processes, func(p *process) bool { return !p.hasEnded }) {
+			return bench.Report{"slots": t.Slots}, err
+		}
+		_ = t.account.settle(t.audit.HasUnconfirmedResults) // The run has failed already.
+		return t.report(), fmt.Errorf("the run was stopped before its audit: %w", err)
 	}
 	t.logf("%.0f s: every machine is off; checking the jobs", t.now().Seconds())
 	defer time.AfterFunc(t.MaxWait, func() { fail(fmt.Errorf("the check took longer than the --timeout of %v", t.MaxWait)) }).Stop()
@@ -157,7 +166,7 @@ func (t *trial) run(ctx context.Context) (bench.Report, error) {
 		collectors.Wait()
 		done, err = t.audit.Verify(ctx, t.client, t.loaded)
 	}
-	t.account.settle(t.audit.HasUnconfirmedResults)
+	err = cmp.Or(err, t.account.settle(t.audit.HasUnconfirmedResults))
 	if counted := t.account.runs[stored]; err == nil && counted != done {
 		err = fmt.Errorf("%d jobs have results, but %d runs were stored", done, counted)
 	}
@@ -298,6 +307,7 @@ func (t *trial) hear(n *news) error {
 	defer t.mu.Unlock()
 	longest := &t.longestWaits[min(int(max(t.now(), 0)/t.Interval), len(t.longestWaits)-1)]
 	*longest = max(*longest, n.LongestWait)
+	t.failedRestores += n.FailedRestores
 	for _, text := range n.WorkerErrors {
 		if t.workerErrors++; t.workerErrors <= loggedErrors {
 			t.logf("%.1f s: a worker ended: %s", t.now().Seconds(), text)

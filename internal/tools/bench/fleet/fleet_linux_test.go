@@ -27,6 +27,13 @@ func verifiedReport(t *testing.T, run *exec.Cmd) (report map[string]any) {
 	return report
 }
 
+func failedReport(t *testing.T, run *exec.Cmd) (report map[string]any) {
+	output, _ := run.Output()
+	require.Equal(t, 4, run.ProcessState.ExitCode(), "%s", output)
+	require.NoError(t, json.Unmarshal(output, &report))
+	return report
+}
+
 // sharedFlags starts a cluster, and describes a run of two sites on it.
 func sharedFlags(t *testing.T) string {
 	cluster := clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 4})
@@ -95,10 +102,41 @@ func TestRealWorkersLeaveAtTheEndOfAWholeCampaign(t *testing.T) {
 
 func TestACampaignThatNeverEndsIsPaidForUntilTheRunGivesUp(t *testing.T) {
 	t.Parallel()
-	report := verifiedReport(t, command(t, "--json --nodes 1 --shards 4 --slots 4 --boot 0s --work 1s --duration 3s --job-length 200ms --hung 100"))
+	report := failedReport(t, command(t, "--json --nodes 1 --shards 4 --slots 4 --boot 0s --work 1s --duration 3s --job-length 200ms --hung 100"))
+	require.Equal(t, true, report["verified"])
 	require.Equal(t, false, report["complete"])
 	require.EqualValues(t, 12, report["paid_s"])
 	require.EqualValues(t, 100, requireWholeBill(t, report)["sick"])
+}
+
+// interrupter stops a run once it has logged its first progress.
+type interrupter struct{ run *exec.Cmd }
+
+func (i interrupter) Write(log []byte) (int, error) {
+	if strings.Contains(string(log), "4 slots are busy") {
+		_ = i.run.Process.Signal(os.Interrupt) // the test fails otherwise
+	}
+	return len(log), nil
+}
+
+func TestARunThatIsStoppedStillHasFigures(t *testing.T) {
+	t.Parallel()
+	run := command(t, "--json --nodes 1 --shards 4 --slots 4 --boot 0s --work 1h --job-length 10m --interval 1s")
+	run.Stderr = interrupter{run}
+	report := failedReport(t, run)
+	require.Equal(t, false, report["verified"])
+	require.Positive(t, requireWholeBill(t, report)["unended"])
+}
+
+func TestJobsThatOutliveTheirMachinesResume(t *testing.T) {
+	t.Parallel()
+	for _, size := range []string{"100", "50000"} {
+		report := verifiedReport(t, command(t, "--state-bytes "+size+` --json --nodes 1 --shards 4 --slots 20 --machine-slots 2 --boot 0s --work 3s --duration 10m
+			--job-length 3s --sigma 0 --save-every 100ms --lifetime 2s --waves-to 3s --notice 2s --grace 1s --replace-after 100ms --lease 1s --hang-up-after 10ms`))
+		require.EqualValues(t, 60, report["useful_s"])
+		require.Positive(t, report["resumed_runs"])
+		requireWholeBill(t, report)
+	}
 }
 
 func TestSettingsThatMakeNoSenseAreRefused(t *testing.T) {

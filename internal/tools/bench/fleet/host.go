@@ -53,6 +53,8 @@ type news struct {
 	Lives        []paidLife
 	LongestWait  time.Duration
 	WorkerErrors []string
+	// FailedRestores counts the runs that could not fetch their states.
+	FailedRestores int
 	// Failure is a wrong answer, or a fault of the simulation.
 	Failure string
 	// Busy is how many slots are running jobs, and On how many machines are paid for.
@@ -68,7 +70,10 @@ type host struct {
 	links []*link
 	// vacancies is nil if every lost machine is replaced.
 	vacancies *vacancies
-	busy, on  atomic.Int64
+	states    states
+	// isInterrupted reports whether the benchmark was stopped early.
+	isInterrupted func() bool
+	busy, on      atomic.Int64
 	// awaited counts the runs that end within the tail, and have no fate yet.
 	awaited atomic.Int64
 
@@ -78,11 +83,12 @@ type host struct {
 
 // Host runs the machines that [Run] assigns on in, and reports on out.
 func Host(ctx context.Context, in io.Reader, out io.Writer) error {
-	h := new(host)
+	h := &host{isInterrupted: func() bool { return ctx.Err() != nil }}
 	if err := gob.NewDecoder(in).Decode(&h.assignment); err != nil {
 		return err
 	}
 	h.Start = time.Now().Add(time.Until(h.Start)) // on the monotonic clock
+	h.states = newStates(h.StateBytes)
 	if h.isWhole() && !h.IsHeld {
 		client, err := h.Access.connect(ctx)
 		if err != nil {
@@ -170,7 +176,10 @@ func (h *host) note(change func(*news)) {
 
 func (h *host) fail(err error) { h.note(func(n *news) { n.Failure = cmp.Or(n.Failure, err.Error()) }) }
 
-func (h *host) awaits(r run) bool { return r.Start+r.Health.stretch(r.Length) < h.Duration+tail }
+// awaits reports whether the benchmark waits for a run's fate. A whole campaign that gives up waits for none.
+func (h *host) awaits(r run) bool {
+	return !h.isWhole() && r.Start+r.Health.stretch(r.Length) < h.Duration+tail
+}
 
 func (h *host) record(r run, f fate) {
 	r.Fate, r.Reported = f, h.now()

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,8 @@ const (
 	// tail is how long after the end a run may go on, and still be waited for.
 	tail = 30 * time.Second
 )
+
+var errStopped, errNoState = errors.New("the machine was stopped"), errors.New("the job could not fetch its state")
 
 // machine is one worker with one connection, on the public library with its default settings.
 type machine struct {
@@ -104,12 +107,15 @@ func (m *machine) work() error {
 	}
 	defer func() { _ = client.Close() }() // Work has reported what is undecided
 	defer context.AfterFunc(m.powered, func() { _ = client.Close() })()
-	options := []shardline.Option{shardline.WithSlots(m.Slots), screen.WithParam, shardline.WithObserver(m.observe)}
+	options := []shardline.Option{shardline.WithSlots(m.Slots), screen.WithParam, shardline.WithObserver(m.observe), shardline.WithGrace(m.host.Grace), shardline.WithLease(m.host.Lease)}
+	if m.host.SecondCopies {
+		options = append(options, secondCopies()...)
+	}
 	if m.host.isWhole() {
 		options = append(options, shardline.UntilDone(), shardline.AllowParked(), shardline.After(loadingPattern))
 	}
 	err = client.Work(m.working, screen.JobPattern, m.handle, options...)
-	if errors.Is(err, shardline.ErrTimeout) && m.working.Err() != nil { // It was stopped before the campaign's end.
+	if errors.Is(err, errStopped) || errors.Is(err, shardline.ErrTimeout) && m.working.Err() != nil { // It was stopped before the campaign's end.
 		return nil
 	}
 	return err
@@ -127,6 +133,9 @@ func (m *machine) kill() {
 		m.line.sever()
 	} else {
 		m.line.cut()
+		if after := m.host.HangUpAfter; after > 0 {
+			time.AfterFunc(after, m.line.sever)
+		}
 	}
 	m.turnOff()
 }
@@ -139,7 +148,6 @@ func (m *machine) turnOff() {
 		return
 	}
 	m.offAt = m.host.now()
-	m.stopWorking()
 	m.cutPower()
 	if m.onAt == never {
 		return
@@ -182,19 +190,13 @@ func (m *machine) handle(ctx context.Context, job shardline.Tuple) (shardline.Ef
 	r, ok := m.begin(slot, job.Int(1))
 	if !ok { // the fleet falls quiet while its last runs end
 		<-m.running.Done()
-		return shardline.Effects{}, context.Canceled
+	} else if isComplete := m.compute(ctx, &r); m.end(slot, r, isComplete) {
+		return m.dockers[slot].Dock(job, param), nil
 	}
-	if !m.end(slot, r, m.compute(ctx, r)) {
-		return shardline.Effects{}, context.Canceled
+	if m.running.Err() != nil {
+		return shardline.Effects{}, shardline.Abort(errStopped)
 	}
-	return m.dockers[slot].Dock(job, param), nil
-}
-
-// compute stands for a job's work, and reports whether that reached its end. It gives up when the worker has
-// no more use for the job. A notice ends ctx too, but the job then goes on through the grace.
-func (m *machine) compute(ctx context.Context, r run) bool {
-	due := r.Start + r.Health.stretch(r.Length)
-	return pace.Sleep(ctx, due-m.host.now()) || m.working.Err() != nil && pace.Sleep(m.running, due-m.host.now())
+	return shardline.Effects{}, cmp.Or(ctx.Err(), errNoState)
 }
 
 // begin reports false if the machine is off, or the measurement over.
@@ -230,7 +232,7 @@ func (m *machine) end(slot int, r run, isComplete bool) bool {
 	case isComplete && m.offAt == never:
 		m.idleSince[slot], m.ended[r.Job] = r.End, append(m.ended[r.Job], r)
 		return true
-	case r.End >= h.Duration:
+	case r.End >= h.Duration || h.isInterrupted():
 		h.record(r, unended)
 	case m.working.Err() == nil:
 		m.idleSince[slot] = r.End

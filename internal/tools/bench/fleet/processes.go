@@ -19,7 +19,7 @@ import (
 // processSlots is about how many slots share a process. A collection of its garbage delays them all, which real machines are spared.
 const processSlots = 16_000
 
-const killWait = time.Second
+const killWait = 3 * time.Second
 
 // process is the far end of a [Host].
 type process struct {
@@ -29,6 +29,8 @@ type process struct {
 	conn      *net.TCPConn
 	busy, on  atomic.Int64
 	isSettled atomic.Bool
+	// hasEnded is set once its last news has come.
+	hasEnded bool
 }
 
 // divide gives each machine a process. If the sites run apart, no process serves two.
@@ -117,6 +119,7 @@ func (t *trial) follow(p *process, stream io.Reader) error {
 		p.busy.Store(n.Busy)
 		p.on.Store(n.On)
 		p.isSettled.Store(n.IsSettled)
+		p.hasEnded = n.IsLast
 		if err := t.hear(&n); err != nil || n.IsLast {
 			return err
 		}

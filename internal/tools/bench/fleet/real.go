@@ -44,7 +44,8 @@ const commandJob = `exec 3<>"/dev/tcp/127.0.0.1/$0" && printf '%s\0' "$@" >&3 &&
 
 func (m *machine) workerCommand(port string) *exec.Cmd {
 	h := m.host
-	args := []string{h.Python, "-c", pythonWorker, port, strconv.Itoa(m.Slots), strconv.FormatBool(h.isWhole())}
+	hasCopies := h.SecondCopies && secondCopies() != nil
+	args := []string{h.Python, "-c", pythonWorker, port, strconv.Itoa(m.Slots), strconv.FormatBool(h.isWhole()), strconv.FormatBool(hasCopies)}
 	if m.Kind == commandWork {
 		args = []string{
 			h.Program, "work", `("job", ?int, ?string, ?int)`, "--jobs", strconv.Itoa(m.Slots),
@@ -52,6 +53,9 @@ func (m *machine) workerCommand(port string) *exec.Cmd {
 		}
 		if h.isWhole() {
 			args = append(args, "--until-done", "--allow-parked", "--after", `("loading")`)
+		}
+		if hasCopies {
+			args = append(args, "--second-copies")
 		}
 		args = append(args, "--", "bash", "-c", commandJob, port)
 	}

@@ -46,7 +46,7 @@ func figures(sites []*siteAccount, from, to time.Duration) bench.Report {
 	return bench.Report{
 		"paid_slots":        int64(math.Round(paid / (to - from).Seconds())),
 		"jobs_per_s":        int64(math.Round(finishes(sites, from, to) / (to - from).Seconds())),
-		"lost_percent":      percent(t.idle+discarded+spent[unanswered], paid),
+		"lost_percent":      percent(t.idle+t.paused+discarded+spent[unanswered], paid),
 		"idle_percent":      percent(t.idle, paid),
 		"discarded_percent": percent(discarded, paid),
 		"unstored_percent":  percent(spent[unanswered], paid),
@@ -110,9 +110,7 @@ func (t *trial) requests() bench.Report {
 
 func (t *trial) report() bench.Report {
 	a := t.account
-	if t.isWhole() {
-		t.Duration = min(t.Duration, a.lastOff.Truncate(step)+step)
-	}
+	t.Duration = max(min(t.Duration, a.lastOff.Truncate(step)+step), t.WarmUp+step)
 	between := func(from, to time.Duration) bench.Report {
 		r := figures(a.sites, from, to)
 		if t.servers == nil {
@@ -151,6 +149,9 @@ func (t *trial) report() bench.Report {
 	if t.isWhole() {
 		maps.Copy(r, a.bill(t.ends, t.Steps, t.Duration))
 		r["lost_s_per_slot"], r["parked_jobs"] = round((r["paid_s"].(float64)-r["useful_s"].(float64))/float64(t.Slots)), t.parked
+	}
+	if t.saves() {
+		r["saves"], r["resumed_runs"], r["failed_restores"] = a.saves, a.resumes, t.failedRestores
 	}
 	if t.servers != nil {
 		r["largest_node_mib"] = t.servers.mostMemory >> 20

@@ -6,7 +6,7 @@ import sys
 import shardline
 
 PORT, SLOTS = map(int, sys.argv[1:3])
-IS_WHOLE = sys.argv[3] == "true"
+IS_WHOLE, HAS_COPIES = (flag == "true" for flag in sys.argv[3:5])
 BEST = ("best", int, float)
 
 
@@ -27,4 +27,6 @@ def dock(job: shardline.WorkJob) -> None:
 
 reads = [("param", shardline.field(3), str)]
 ending = {"until_done": True, "allow_parked": True, "after": [("loading",)]} if IS_WHOLE else {}
+if HAS_COPIES:
+    ending["second_copies"] = True
 shardline.connect().work(dock, "job", int, str, int, processes=SLOTS, reads=reads, **ending)

@@ -1,0 +1,150 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/shardline/shardline"
+)
+
+// confirmEvery is for how many saves one is waited for, so that the audit knows of confirmed ones. The job goes on meanwhile.
+const confirmEvery = 16
+
+// compute stands for a job's work, and reports whether that reached its end. It gives up when the worker has no more use for the job.
+func (m *machine) compute(ctx context.Context, r *run) bool {
+	h := m.host
+	var j *savingJob
+	var notice <-chan struct{}
+	if h.saves() && r.Health != hung {
+		if j = (&savingJob{host: h, run: r}); !j.restore(ctx, m.powered) {
+			return false
+		}
+		defer j.stopConfirming()
+		notice = noticeOf(ctx)
+	}
+	timer := time.NewTimer(never)
+	defer timer.Stop()
+	for {
+		wait := r.due() - h.now()
+		isLast := j == nil || wait <= h.SaveEvery
+		if !isLast {
+			wait = h.SaveEvery
+		}
+		timer.Reset(wait)
+		select {
+		case <-timer.C:
+			if isLast {
+				return true
+			}
+			j.save(ctx)
+			continue
+		case <-notice:
+		case <-ctx.Done():
+		case <-m.running.Done():
+		}
+		select {
+		case <-notice:
+			if notice = nil; m.powered.Err() == nil {
+				j.saveAtNotice(ctx)
+			}
+		default:
+			return false
+		}
+	}
+}
+
+// savingJob is a run that saves by the clock, and when its machine has notice.
+type savingJob struct {
+	host *host
+	*run
+	// confirming is nil unless a save is being waited for.
+	confirming chan confirmation
+	cancel     context.CancelFunc
+}
+
+// confirmation is a position that was known to be stored at some time, or zero.
+type confirmation struct{ Confirmed, ConfirmedAt time.Duration }
+
+func (j *savingJob) restore(ctx, powered context.Context) bool {
+	h := j.host
+	j.ID = rand.Uint64() | 1
+	state, err := saved(ctx)
+	j.Paused = h.now() - j.Start
+	if err != nil {
+		if ctx.Err() == nil && powered.Err() == nil && !errors.Is(err, shardline.ErrClaimLost) {
+			h.note(func(n *news) { n.FailedRestores++ })
+		}
+		return false
+	}
+	if state != nil {
+		if j.From, err = h.states.decode(j.Job, state); err != nil {
+			h.fail(err)
+			return false
+		}
+		j.Confirmed, j.ConfirmedAt = j.From.At, h.now()
+	}
+	j.IsRestored = true
+	return true
+}
+
+// pause stops the job's work while it does something with its state.
+func (j *savingJob) pause(use func(state []byte)) {
+	h := j.host
+	began := h.now()
+	j.Saved = min(j.From.At+(began-j.Start-j.Paused)/j.Health.stretch(1), j.Length)
+	j.Saves++
+	use(h.states.encode(j.Job, position{j.ID, j.Saved}))
+	j.Paused += h.now() - began
+}
+
+func (j *savingJob) save(ctx context.Context) {
+	j.stopConfirming()
+	j.pause(func(state []byte) {
+		if rand.N(confirmEvery) > 0 {
+			j.host.checkSave(ctx, save(ctx, state))
+			return
+		}
+		h, confirming, at := j.host, make(chan confirmation, 1), j.Saved
+		waiting, cancel := context.WithCancel(ctx)
+		j.confirming, j.cancel = confirming, cancel
+		go func() { confirming <- h.confirm(waiting, at, state) }()
+	})
+}
+
+func (j *savingJob) saveAtNotice(ctx context.Context) {
+	j.stopConfirming()
+	j.pause(func(state []byte) { j.note(j.host.confirm(ctx, j.Saved, state)) })
+}
+
+// stopConfirming returns once the library has the last state, and notes whether that has been confirmed.
+func (j *savingJob) stopConfirming() {
+	if j.confirming != nil {
+		j.cancel()
+		j.note(<-j.confirming)
+		j.confirming = nil
+	}
+}
+
+func (j *savingJob) note(c confirmation) {
+	if c.Confirmed > j.Confirmed {
+		j.Confirmed, j.ConfirmedAt = c.Confirmed, c.ConfirmedAt
+	}
+}
+
+func (h *host) confirm(ctx context.Context, at time.Duration, state []byte) confirmation {
+	if err := saveAndWait(ctx, state); err != nil {
+		h.checkSave(ctx, err)
+		return confirmation{}
+	}
+	return confirmation{at, h.now()}
+}
+
+// checkSave fails the benchmark if a save was refused, unless its run was over.
+func (h *host) checkSave(ctx context.Context, err error) {
+	if err != nil && ctx.Err() == nil && !errors.Is(err, shardline.ErrClaimLost) && !errors.Is(err, shardline.ErrUnavailable) && !errors.Is(err, shardline.ErrOutcomeUnknown) {
+		h.fail(fmt.Errorf("a save was refused: %w", err))
+	}
+}
