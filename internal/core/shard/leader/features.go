@@ -6,11 +6,13 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/leader/caps"
 	"github.com/shardline/shardline/internal/core/shard/leader/delays"
+	"github.com/shardline/shardline/internal/core/shard/leader/groups"
 	"github.com/shardline/shardline/internal/core/shard/leader/inspect"
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/shard/leader/leases"
 	"github.com/shardline/shardline/internal/core/shard/leader/match"
 	"github.com/shardline/shardline/internal/core/shard/leader/outbox"
+	"github.com/shardline/shardline/internal/core/shard/leader/records"
 	"github.com/shardline/shardline/internal/core/shard/leader/rounds"
 	"github.com/shardline/shardline/internal/core/shard/leader/values"
 	"github.com/shardline/shardline/internal/core/shard/leader/walks"
@@ -39,11 +41,11 @@ func (l *leader) wire() {
 		{tick: l.wide.FollowRecovery},
 		{start: l.startSettings, tick: l.tickSettings},
 		{tick: l.match.Tick},
-		{tick: l.recountGroups},
+		{tick: l.groups.RecountGroups},
 		{flush: l.match.Flush, tick: l.match.TickShipments},
 		{start: l.outbox.Start, flush: l.outbox.Flush, tick: l.outbox.Tick},
 		{start: l.leases.Start, tick: l.checkLeases},
-		{start: l.scheduleForgetting, tick: l.tickForgetting},
+		{start: l.records.ScheduleForgetting, tick: l.records.Tick},
 		{tick: l.match.CheckUrgencies},
 		{start: l.walks.Start, tick: l.walks.Tick},
 		{start: l.wide.Start, tick: l.wide.Tick},
@@ -66,6 +68,7 @@ func (l *leader) connect() {
 		DecideCap:     func(bag admin.BagRecord, done func(error)) { h.DecideCap(bag, done) },
 	})
 	l.delays = delays.New(term, &h.delays, l.timeAppliedAt)
+	l.groups = groups.New(term, groups.Needs{ReachVersion: l.reachVersion})
 	l.inspect = inspect.New(term, inspect.Needs{
 		DescribeWaiters: l.match.DescribeWaiters,
 		IsPaused:        l.match.IsPaused,
@@ -100,8 +103,9 @@ func (l *leader) connect() {
 	l.outbox = outbox.New(term, outbox.Needs{
 		AnswerWrite:     l.delays.AnswerWrite,
 		FollowShipments: l.match.FollowShipments,
-		NoteLongStall:   l.noteLongStall,
+		NoteLongStall:   l.records.NoteLongStall,
 	})
+	l.records = records.New(term, records.Needs{KeepBlockedTakers: l.match.KeepBlockedTakers, SpillParts: l.spillParts, StartStamp: h.startStamp})
 	l.rounds = rounds.New(term, rounds.Needs{
 		ProposeEffects: func(c *kernel.Call) { l.match.ProposeEffects(&callOf(c).matching) },
 		StandingWatch:  l.match.StandingWatch,
@@ -132,10 +136,12 @@ func (l *leader) connect() {
 func installFeatures() {
 	install(caps.Handlers, func(l *leader) *caps.Leader { return &l.caps })
 	install(delays.Handlers, func(l *leader) *delays.Leader { return &l.delays })
+	install(groups.Handlers, func(l *leader) *groups.Leader { return &l.groups })
 	install(inspect.Handlers, func(l *leader) *inspect.Leader { return &l.inspect })
 	install(leases.Handlers, func(l *leader) *leases.Leader { return &l.leases })
 	installRows(match.Handlers, func(l *leader, c *call) (*match.Leader, *match.Call) { return &l.match, &c.matching })
 	install(outbox.Handlers, func(l *leader) *outbox.Leader { return &l.outbox })
+	install(records.Handlers, func(l *leader) *records.Leader { return &l.records })
 	install(rounds.Handlers, func(l *leader) *rounds.Leader { return &l.rounds })
 	install(values.Handlers, func(l *leader) *values.Leader { return &l.values })
 	install(walks.Handlers, func(l *leader) *walks.Leader { return &l.walks })

@@ -60,10 +60,6 @@ func init() {
 		},
 		command.KindClose:       {serve: l.propose, diskFull: typed(l.withholdClose)},
 		command.KindAcknowledge: {serve: l.serveAcknowledge},
-		command.KindMarkTaken:   {serve: l.propose},
-		command.KindReportTaken: {serve: l.propose},
-		command.KindRecount:     {applied: l.recountApplied},
-		command.KindKeepTaken:   {serve: l.serveKeepTaken},
 		command.KindRequeue:     {serve: typed(l.serveRequeue)},
 
 		// Second copies
@@ -114,7 +110,6 @@ func init() {
 		command.KindFindOpenJobs: {serve: l.confirm, confirmed: l.findOpenJobs},
 
 		// Upkeep
-		command.KindKeep: {serve: l.propose},
 		command.KindDrop: {serve: l.propose, applied: l.dropApplied},
 	}
 	installFeatures()

@@ -104,7 +104,9 @@ func (l *Leader) StopShipping(c *Call) {
 
 // FollowShipments goes on with the waiting Takes that can.
 func (l *Leader) FollowShipments() {
-	l.shipments.waiting = slices.DeleteFunc(l.shipments.waiting, l.followShipment)
+	if len(l.shipments.waiting) > 0 { // Every delivery comes here, and the method value allocates.
+		l.shipments.waiting = slices.DeleteFunc(l.shipments.waiting, l.followShipment)
+	}
 }
 
 func (l *Leader) followShipment(c *Call) (stopsWaiting bool) {

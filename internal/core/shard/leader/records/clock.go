@@ -1,4 +1,4 @@
-package leader
+package records
 
 import (
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -9,10 +9,10 @@ import (
 // back at a restart of all nodes, their retries would seem to come from the future. So each entry has the
 // clock, a new leader goes on from the last one, and an idle shard logs a clock that has left its calendar far behind.
 
-func (l *leader) keepClock() {
-	f, now := &l.forgetting, l.term.Links.Clock.Now()
-	if now > max(l.machine.Clock(), f.keptClock, l.term.WallMillis())+uint64(limits.StampLead.Milliseconds())/2 {
+func (l *Leader) keepClock() {
+	f, now := &l.forgetting, l.Links.Clock.Now()
+	if now > max(l.Machine.Clock(), f.keptClock, l.WallMillis())+uint64(limits.StampLead.Milliseconds())/2 {
 		f.keptClock = now
-		l.proposeOwn(&command.Forget{}) // It forgets nothing.
+		l.ProposeOwn(&command.Forget{}) // It forgets nothing.
 	}
 }

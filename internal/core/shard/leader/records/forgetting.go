@@ -1,4 +1,4 @@
-package leader
+package records
 
 import (
 	"time"
@@ -23,40 +23,42 @@ type forgetting struct {
 	keptClock uint64
 }
 
-// noteLongStall keeps this round from forgetting, since a finish needs its record for as long as it waits.
-func (l *leader) noteLongStall() { l.forgetting.sawLongStall = true }
+// NoteLongStall keeps this round from forgetting, since a finish needs its record for as long as it waits.
+func (l *Leader) NoteLongStall() { l.forgetting.sawLongStall = true }
 
-func (l *leader) tickForgetting() {
+// Tick begins a round if it is time to, and moves the next part of the idle records.
+func (l *Leader) Tick() {
 	l.keepClock()
 	f := &l.forgetting
-	if l.now() >= f.dueAt {
+	if l.Now() >= f.dueAt {
 		l.forgetRecords()
 	}
 	if f.spill.Part < f.spill.Parts {
-		l.proposeOwn(new(f.spill))
+		l.ProposeOwn(new(f.spill))
 		f.spill.Part++
 	}
 }
 
-func (l *leader) scheduleForgetting() {
-	l.forgetting = forgetting{dueAt: l.now() + limits.CrowdedRecordAge, lastRound: l.term.Links.Clock.Now()}
+// ScheduleForgetting starts the wait for the next round.
+func (l *Leader) ScheduleForgetting() {
+	l.forgetting = forgetting{dueAt: l.Now() + limits.CrowdedRecordAge, lastRound: l.Links.Clock.Now()}
 }
 
-func (l *leader) forgetRecords() {
-	now, lastRound := l.term.Links.Clock.Now(), l.forgetting.lastRound
+func (l *Leader) forgetRecords() {
+	now, lastRound := l.Links.Clock.Now(), l.forgetting.lastRound
 	ago := func(age time.Duration) uint64 { return min(lastRound, now-min(now, uint64(age.Milliseconds()))) }
 	mustWait := l.forgetting.sawLongStall
-	l.scheduleForgetting()
+	l.ScheduleForgetting()
 	before, idleBefore := ago(limits.RecordAge), ago(limits.CrowdedRecordAge)
-	if before < l.host.startStamp { // the whole cluster may have been down, so that nobody could ask
+	if before < l.needs.StartStamp { // The whole cluster may have been down, so that nobody could ask.
 		before = ago(limits.RecordAgeAfterStart)
 	}
 	// A taker gets its record long before it needs one, since it may be away in that round.
-	l.match.KeepBlockedTakers(idleBefore)
-	if l.machine.Requests.Crowded() {
-		l.forgetting.spill = command.Spill{Before: idleBefore, Parts: l.spillParts()}
+	l.needs.KeepBlockedTakers(idleBefore)
+	if l.Machine.Requests.Crowded() {
+		l.forgetting.spill = command.Spill{Before: idleBefore, Parts: l.needs.SpillParts()}
 	}
-	if !mustWait && l.machine.Requests.Forgets(before) {
-		l.proposeOwn(&command.Forget{Before: before})
+	if !mustWait && l.Machine.Requests.Forgets(before) {
+		l.ProposeOwn(&command.Forget{Before: before})
 	}
 }
