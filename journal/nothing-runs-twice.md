@@ -6,15 +6,15 @@ A child [imported the program's modules, and ran its script up to the guard](imp
 
 ## The options
 
-Each of the 120 programs of `tests/copied_programs.py` ran once through `work`, with its definitions above a guard, and was compared with a plain call. Twelve were written for this change. The rest were written beside 0.5's copier or beside importing, mostly to break one of them, so they are no sample of what users write.
+Each of the 124 programs of `tests/copied_programs.py` ran once through `work`, with its definitions above a guard, and was compared with a plain call. Sixteen were written for this change. The rest were written beside 0.5's copier or beside importing, mostly to break one of them, so they are no sample of what users write.
 
 | Way | Equal | Refused | Error | Wrong | Loss | Equal in 0.5, and not here |
 |---|--:|--:|--:|--:|--:|--:|
-| Release 0.5 | 90 | 21 | 0 | 9 | 0 | |
-| Import the script and the modules | 85 | 33 | 0 | 0 | 2 | 25 |
-| Copy the script, and import the modules | 73 | 44 | 1 | 1 | 1 | 33 |
+| Release 0.5 | 92 | 23 | 0 | 9 | 0 | |
+| Import the script and the modules | 89 | 33 | 0 | 0 | 2 | 25 |
+| Copy the script, and import the modules | 77 | 44 | 1 | 1 | 1 | 33 |
 | Copy both, at first (118 programs) | 71 | 43 | 2 | 2 | 0 | |
-| **Copy both, with the mends below** | 80 | 40 | 0 | 0 | 0 | 19 |
+| **Copy both, with the mends below** | 82 | 42 | 0 | 0 | 0 | 19 |
 
 The third row is [two lines](nothing-runs-twice.patch), and lacks the mends, which would have raised it too. It was the first plan, and is what joblib and Ray do. But it only moves the loss: the same `SDWriter` at the top of a module still empties its file, and "make it in a module" would have been the advice for such an object. It also goes on refusing `config.update(...)` on a module's table, which 0.5's manual allows.
 
@@ -30,12 +30,29 @@ Nothing can tell whether an import writes. A limit on file sizes does not stop a
 | `pickle.load` of an own class | An error | Such code reaches the script's classes and its modules' variables. |
 | A library's function that the program has replaced | Refused | The replacement is copied. |
 | A frozen dataclass that holds its instances | Refused | It gets its hash first. |
-| A variable that is deleted between two calls | Not tried | The later call deletes it. |
+| A class's attribute that is deleted between two calls | Wrong | The later call deletes it, as it does a variable. |
+| A search of a module that passes over a function with a connection | Refused | That function is replaced by one that refuses. |
 | A setter that is called through `import *` | Wrong | Refused |
+
+The first search for libraries' objects took `__mp_main__`, the name that `multiprocessing` gives the script, for a library. The case of 947 found that.
+
+## Speed
+
+These are calls of `submit` a second, on one node with two children, on three cores of a busy machine. Each is the median of three alternating runs, which differ by a quarter and sometimes by much more.
+
+| The function | 0.5 | Importing | Copying, at first | Now |
+|---|--:|--:|--:|--:|
+| Is empty, in the script | 4,500 | 5,100 | | 6,800 |
+| Is empty, in a module | 4,200 | 5,400 | | 6,600 |
+| Reads a module's dict of 20 numbers | 1,600 | 2,000 | 1,800 | 5,600 |
+| Makes an instance of a module's dataclass | 770 | 1,500 | 500 and 1,100 | 3,200 |
+
+Nothing changed for empty functions, so their rows show the noise. Copying a class took 1.3 ms where comparing it took 0.5. So a parcel is now also kept while its classes, and its flat dicts and lists, hold the very same objects. Enums, abstract classes and nested tables are still copied for each call, and were not timed.
 
 ## What it costs
 
 - A connection or a fingerprinter at the top of a module is refused again, as in 0.5, and needs `setup`. The guide's example of that was rewritten.
+- A model that a future keeps in a module's variable or cache is loaded for each call again, as in 0.5, unless `setup` loads it.
 - A library that is configured at the top of a module, by a call that is not taken for a setter, is missed again, as in 0.5 (531).
 - Of the 19 programs that 0.5 got right, six depend on the order of a set or of subclasses, and five change a library's insides. Two read a log's buffer, three have classes that hash or restore their own instances, two hold a connection that they can do without, and one has a dict whose keys have become equal. All are refused by name, and the changelog has the step.
 - A module that only a pickle or a text names is still imported from the disk, as in 0.5, and so is that of a named function.

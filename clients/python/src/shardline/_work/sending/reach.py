@@ -9,6 +9,7 @@ from __future__ import annotations
 import builtins
 import copy
 import io
+import operator
 import sys
 from collections.abc import Callable, Iterator, Mapping
 from functools import partial
@@ -20,6 +21,7 @@ from . import changes, objects
 from .bytecode import uses_of, words_in
 from .digests import (
     MISSING,
+    SCALARS,
     Digester,
     Place,
     changeable_entries,
@@ -315,7 +317,9 @@ class Reach(Digester):
             self.left_out[place], self.facts = self._uncopied[place], None
         elif self.is_copied(place) and value is not MISSING:
             self.copied.append(place)
-            if not cannot_change(value):
+            if type(value) in (dict, list) and SCALARS.issuperset(map(type, _members(value))):
+                self.depend_on(partial(_has_members, value, _members(value)))
+            elif not cannot_change(value):
                 self.facts = None
         elif is_constant(value) and (type(value) not in (str, bytes) or self._may_send_text(place)):
             self.constants[place] = value
@@ -473,6 +477,15 @@ class Reach(Digester):
 
 def _has_size(namespace: Mapping[str, Any], size: int) -> bool:
     return len(namespace) == size
+
+
+def _members(table: Any) -> list[object]:
+    return [*table, *table.values()] if type(table) is dict else list(table)
+
+
+def _has_members(table: Any, members: list[object]) -> bool:
+    now = _members(table)
+    return len(now) == len(members) and all(map(operator.is_, now, members))
 
 
 def reader_of(place: Place) -> Callable[[], object]:
