@@ -22,5 +22,7 @@ def census(h, kinds):
 
 def rehearse(h):
     write(h, "rehearsed", 300)
-    while h.must("cancel", pattern=[STRING, "job", INT], max=1, timeout_ms=8000, id=os.urandom(8).hex())["removed"]:
+    while h.must(
+        "cancel", pattern=[STRING, "job", INT], max=1, timeout_ms=8000, id=os.urandom(8).hex()
+    )["removed"]:
         pass
