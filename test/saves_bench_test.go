@@ -37,7 +37,7 @@ func useOf(b *testing.B, cluster *localcluster.Cluster) (use nodeUse) {
 			return n
 		}
 		use.cpuSeconds += (number("stat", 13) + number("stat", 14)) / 100
-		use.writtenBytes += number("io", 9)
+		use.writtenBytes += number("io", 11)
 		use.residentBytes += number("statm", 1) * float64(os.Getpagesize())
 	}
 	return use
