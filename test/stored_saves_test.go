@@ -265,3 +265,47 @@ func TestAStateBeyondTheQuotaLeavesTheLastOneWhole(t *testing.T) {
 		s.begin(wire.Lease{}).resumes(state)
 	})
 }
+
+func TestMembersWithSavesMoveInSeveralBatchesAndStayInTheirGroup(t *testing.T) {
+	const members = 2 * limits.BatchBytes / limits.InlineStateBytes
+	s := newSpace(t, nil).saver()
+	require.NoError(t, s.OutGroup(s.ctx, sl.Group{Members: manyJobs(members), Then: sl.Tuple{"last"}}))
+	state := randomState(limits.InlineStateBytes)
+	for range members {
+		s.begin(wire.Lease{}).saves(state).release()
+	}
+	other := newSpaceAt(t, s.addrs, nil).saver()
+	moved, err := s.Move(s.ctx, anyJob, sl.ToSpace(other.name))
+	require.NoError(t, err)
+	require.Equal(t, members, moved)
+	s.awaitBytes(100)
+	for range members {
+		s.requireCounts(sl.Pattern{"last"}, sl.Counts{Claimed: 1, Delayed: 1})
+		other.begin(wire.Lease{}).resumes(state).end(wire.Request{Op: wire.OpFinish})
+	}
+	_, err = s.In(s.ctx, sl.Pattern{"last"})
+	require.NoError(t, err)
+}
+
+func TestACapOrAnUndoneTakeLeavesNoSaveBehind(t *testing.T) {
+	smallAndLarge(t, func(t *testing.T, s *saver, size int) {
+		s.begin(wire.Lease{}).saves(randomState(size)).release()
+		pattern, err := tuple.Append(nil, "job", tuple.Int)
+		require.NoError(t, err)
+		taken, err := s.values.Session.Take(s.ctx, &wire.Request{Op: wire.OpIn, Space: s.id, Pattern: pattern})
+		require.NoError(t, err)
+		require.NoError(t, taken.Undo(s.ctx, 0))
+		run := s.begin(wire.Lease{})
+		require.Nil(t, run.note.Saved)
+		run.saves(randomState(size)).release()
+
+		capped := newSpaceAt(t, s.addrs, nil)
+		_, err = capped.SetBag(s.ctx, intJobs, sl.BagSettings{Keep: 1})
+		require.NoError(t, err)
+		capped.out(job(2)...)
+		_, err = s.Move(s.ctx, anyJob, sl.ToSpace(capped.name))
+		require.NoError(t, err)
+		s.awaitBytes(0)
+		capped.awaitBytes(100)
+	})
+}

@@ -220,3 +220,24 @@ func TestALostSharedClaimCostsALossAndNoTry(t *testing.T) {
 	})
 	require.NoError(t, err)
 }
+
+func TestNodesRefuseSavesBeforeVersion6(t *testing.T) {
+	t.Parallel()
+	_, err := perform(1, nil, func(s *simulation, task *world.Task) {
+		newUpgrade(s, wire.Version5)
+		j := newJobTrial(s, task)
+		worker, claim := j.claim(wire.Lease{}, wire.Note{})
+		for _, request := range []wire.Request{
+			{Op: wire.OpSettle, Shard: claim.Shard, Saves: []wire.Save{{Claim: claim.Secret, Serial: 1}}},
+			{Op: wire.OpBeginPut, ForClaim: claim, AsState: true},
+			{Op: wire.OpGetState, Claim: claim, Value: new(wire.Value)},
+			{Op: wire.OpRequeue, Pattern: encode("job", tuple.Int), Afresh: true},
+		} {
+			request.Space = 1
+			if reply := worker.do(task, request); reply.Message != wire.ErrNeedsUpgrade.Message {
+				s.unexpected(describe(&request), reply)
+			}
+		}
+	})
+	require.NoError(t, err)
+}

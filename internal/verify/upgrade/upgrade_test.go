@@ -48,6 +48,9 @@ func upgradeInTurn(t *testing.T, commands ...[]string) {
 	note, holder := claimShared(t, f.Addrs()[0])
 	require.Equal(t, wire.Note{Losses: 1}, note)
 
+	f.mustRun(released, "out", `("saver", 0)`, `("saver", 1)`)
+	f.save(wire.ErrNeedsUpgrade)
+
 	require.NoError(t, f.replace(1, released))
 	c.awaitProgress("after one node went back")
 	require.NoError(t, f.replace(2, present))
@@ -56,6 +59,8 @@ func upgradeInTurn(t *testing.T, commands ...[]string) {
 	require.Eventually(t, func() bool { return holder.ClusterVersion() == wire.LatestVersion }, maxWait, poll, "a connected client learns of the raise")
 	c.awaitProgress("at the latest version")
 	f.awaitLatestVersion(present)
+	f.save(nil)
+	f.claimSaversWith(released)
 
 	// A claim keeps the terms that it was granted with.
 	require.NoError(t, holder.Close())
@@ -84,7 +89,9 @@ func (f *fleet) checkBackups(released, present string) {
 	f.requireRefusal("the backup has format 6", released, "restore", backup, "--data", options.DataDir(0))
 	output, err = f.run(present, "restore", backup, "--data", options.DataDir(0), "--replicas", "1")
 	require.NoError(t, err, output)
-	note, holder := claimShared(t, clustertest.Start(t, options).Addrs()[0])
+	restored := clustertest.Start(t, options).Addrs()[0]
+	requireSavedStates(t, restored)
+	note, holder := claimShared(t, restored)
 	require.EqualValues(t, wire.LatestVersion, holder.ClusterVersion())
 	require.Equal(t, wire.Note{Losses: 4}, note)
 }

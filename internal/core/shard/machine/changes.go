@@ -19,6 +19,8 @@ import (
 type changes struct {
 	// endedClaims have a stored record that no longer holds.
 	endedClaims []uint64
+	// newNotes are the notes that have replaced those of stored claims, oldest first.
+	newNotes []capturedClaim
 	// savedClaims is how many claims were in force at the last Save.
 	savedClaims int
 
@@ -32,10 +34,12 @@ type changes struct {
 // batch is what one checkpoint writes.
 type batch struct {
 	// whole says that the batch is the entire state, and not just what has changed.
-	whole    bool
-	ended    endedRecords
-	slots    []*requests.Record
-	claims   []capturedClaim
+	whole  bool
+	ended  endedRecords
+	slots  []*requests.Record
+	claims []capturedClaim
+	// notes are the claims of earlier packs whose notes alone have changed.
+	notes    []capturedClaim
 	messages []base.NumberedMessage
 }
 
@@ -67,6 +71,16 @@ func (m *Machine) unsave(claim *Claim) {
 	}
 }
 
+// noteWeight is about the size of a note's entry. Those are all counted as obsolete, since the next save replaces them.
+const noteWeight = 128
+
+// storeNewNote has the next checkpoint write a claim's note without its job, which may be large.
+func (m *Machine) storeNewNote(claim *Claim) {
+	if claim.saved {
+		m.changes.newNotes = append(m.changes.newNotes, claim.capture())
+	}
+}
+
 // noteMessageDropped is for a message that has been saved. The ledger says which messages of a pack have been dropped.
 func (m *Machine) noteMessageDropped(message base.NumberedMessage) {
 	m.changes.obsoleteBytes += message.Weight()
@@ -80,6 +94,8 @@ func (m *Machine) noteMessageDropped(message base.NumberedMessage) {
 func (m *Machine) saveChanges() {
 	c := &m.changes
 	c.obsoleteBytes += m.Requests.TakeObsoleteBytes()
+	c.newNotes = slices.DeleteFunc(c.newNotes, func(n capturedClaim) bool { return !n.claim.saved || n.claim.note != n.note })
+	c.obsoleteBytes += noteWeight * len(c.newNotes)
 	packing := m.Version() >= wire.Version2
 	b := m.collectBatch(packing && (c.singles || 2*c.obsoleteBytes > c.packs.weight))
 	if b.whole || !packing {
@@ -94,7 +110,7 @@ func (m *Machine) saveChanges() {
 	default:
 		m.store.PutLater(base.NoSpace, func(put base.PutFunc) { packs.write(b, put) })
 	}
-	c.singles, c.endedClaims = !packing, nil
+	c.singles, c.endedClaims, c.newNotes = !packing, nil, nil
 }
 
 func (m *Machine) collectBatch(whole bool) *batch {
@@ -105,6 +121,7 @@ func (m *Machine) collectBatch(whole bool) *batch {
 		b.claims = make([]capturedClaim, 0, m.claims.count)
 	} else {
 		b.claims = make([]capturedClaim, 0, max(m.claims.count-c.savedClaims+len(c.endedClaims), 0))
+		b.notes = c.newNotes
 	}
 	c.savedClaims = m.claims.count
 	for claim := range m.claims.values() {

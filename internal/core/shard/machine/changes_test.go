@@ -271,3 +271,22 @@ func BenchmarkCheckpoint(b *testing.B) {
 		})
 	}
 }
+
+func TestACheckpointAfterASaveDoesNotWriteTheJobAgain(t *testing.T) {
+	const jobs, jobBytes = 4, 100_000
+	r := newSavingRig(t, wire.Version6)
+	r.claim(1, jobs, jobBytes)
+	r.checkpoint()
+	_, before := r.stored(packPrefix)
+	for serial := range uint64(6) {
+		require.Zero(t, r.storeSave(1, &command.Save{Claim: 1 + serial%2, Serial: 1 + serial, State: []byte("state")}))
+		if serial%3 == 2 {
+			r.checkpoint()
+		}
+	}
+	_, after := r.stored(packPrefix)
+	require.Less(t, after-before, jobBytes)
+	want := r.state()
+	r.restart()
+	require.True(t, slices.Equal(want, r.state()))
+}

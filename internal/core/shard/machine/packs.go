@@ -23,6 +23,7 @@ const (
 	claimEntry   = 3 // a claimRecord, for one claim or several
 	jobsEntry    = 4 // the jobs of some later messages, as bytes
 	messageEntry = 5 // a packedMessage
+	noteEntry    = 6 // a claimNote, from cluster version 6 on
 )
 
 // A pack ends with the entry that takes it to packBytes.
@@ -55,6 +56,9 @@ func (p *packs) write(b *batch, put base.PutFunc) {
 		w.add(slotEntry, record, record.Weight())
 	}
 	w.addClaims(b.claims)
+	for _, changed := range b.notes {
+		w.add(noteEntry, &claimNote{changed.claim.Secret(), *changed.note}, noteWeight)
+	}
 	w.addMessages(b.messages)
 	w.endPack()
 	for number := p.count; number < earlier; number++ {
@@ -156,6 +160,12 @@ func (r *packReader) loadEntry() (weight int) {
 		var record claimRecord
 		r.decode(&record)
 		return r.loadClaims(&record)
+	case noteEntry:
+		var changed claimNote
+		r.decode(&changed)
+		r.claims.setNote(r.claims.get(changed.Secret), changed.Note)
+		r.changes.obsoleteBytes += noteWeight
+		return noteWeight
 	case jobsEntry:
 		jobs, rest, err := msgp.ReadBytesZC(r.rest)
 		base.MustDecode(err)

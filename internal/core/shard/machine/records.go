@@ -21,7 +21,13 @@ import (
 
 // The records that a machine keeps in its store. They are part of the stored format.
 
-//msgp:tuple packedMessage endedRecords usageRecord sharedNotes sharedNote
+//msgp:tuple claimNote packedMessage endedRecords usageRecord sharedNotes sharedNote
+
+// claimNote replaces the note of a claim in an earlier pack.
+type claimNote struct {
+	Secret uint64
+	Note   wire.Note
+}
 
 type claimRecord struct {
 	Secret    uint64     `msg:"k"`

@@ -20,6 +20,52 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *claimNote) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Secret)
+	o, err = z.Note.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Note")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *claimNote) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Secret, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Secret")
+		return
+	}
+	bts, err = z.Note.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Note")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *claimNote) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Note.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *claimRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields

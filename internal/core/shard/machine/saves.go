@@ -91,7 +91,7 @@ func (m *Machine) storeForSave(p *putRecord) command.OwnedValue {
 // replaceNote changes the note of a claim in force. The old one stays as it is, since a checkpoint may be reading it.
 func (m *Machine) replaceNote(claim *Claim, note wire.Note) {
 	m.claims.setNote(claim, note)
-	m.unsave(claim)
+	m.storeNewNote(claim)
 }
 
 // Saved is the job's last save, or nil.
