@@ -20,7 +20,7 @@ import (
 
 // playScript runs script on a whole cluster of the seed's shape.
 func playScript(t *testing.T, seed uint64, script func(*simulation, *world.Task, *client)) {
-	s := &simulation{World: world.New(seed, nil), counts: map[string]int{}}
+	s := &simulation{World: world.New(seed, nil), counts: map[string]int{}, spans: newSpans()}
 	done := false
 	s.Spawn(func(task *world.Task) {
 		s.found(task)

@@ -127,7 +127,10 @@ func (s *simulation) play(t *world.Task) {
 	s.startAbandoning()
 	s.startFanIn()
 	s.startFunnels()
-	s.startSaving(t, operator, 1)
+	canSave := s.supports == nil // A cluster that is being upgraded refuses saves.
+	if canSave {
+		s.startSaving(t, operator, 1)
+	}
 	s.actor(s.newClient(), s.churnSpaces)
 	s.actor(s.newClient(), s.raceSpaces)
 
@@ -150,7 +153,9 @@ func (s *simulation) play(t *world.Task) {
 	s.auditCampaign(t, operator)
 	s.auditHotTuples(t, operator)
 	s.auditWideWork(t, operator)
-	s.saving.audit(t, operator)
+	if canSave {
+		s.saving.audit(t, operator)
+	}
 	s.auditLeftovers(t, operator)
 	for _, server := range s.servers {
 		server.countStats()
