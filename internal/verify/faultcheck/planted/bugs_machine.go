@@ -20,7 +20,7 @@ var machineBugs = []Bug{
 	},
 	{
 		Name:   "late-finish-accepted",
-		edits:  []edit{{"internal/core/shard/machine/settle.go", "(accepted, parked bool) {\n", "(accepted, parked bool) {\nif group.Ending == wire.EndFinish && m.claims.get(secrets[0]) == nil {\nm.claims.add(secrets[0], claimOrigin{}, store.NewBagKey(s.Space(), 0, tuple.AppendSignature(nil, []tuple.Field{{Kind: tuple.Int}})), &wire.Lease{}, 1, nil)\n}\n"}},
+		edits:  []edit{{machineDir + "settle.go", "import (", "import (\n\"github.com/shardline/shardline/internal/protocol/tuple\""}, {"internal/core/shard/machine/settle.go", "(accepted, parked bool) {\n", "(accepted, parked bool) {\nif group.Ending == wire.EndFinish && m.claims.get(secrets[0]) == nil {\nm.claims.add(secrets[0], claimOrigin{}, store.NewBagKey(s.Space(), 0, tuple.AppendSignature(nil, []tuple.Field{{Kind: tuple.Int}})), &wire.Lease{}, 1, nil)\n}\n"}},
 		faults: "", flags: []string{"--workloads=campaign,histories"}, breaks: repeated,
 	},
 	{
