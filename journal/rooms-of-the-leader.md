@@ -51,3 +51,5 @@ Lines leave out tests. The sums include about 200 lines for saves and second cop
 Each step was compared with its base by `sim.Report.Trace`: three seeds of each of nine simulations, and one more run of each with small thresholds and restless spans. All 36 were equal at each landing.
 
 `BenchmarkJob` ran five times for each build, alternately, on four cores of a busy machine. Its medians before and after the features left were 12.8 and 12.9 µs for a lone finish, 1.43 and 1.40 µs for 32 merged ones, and 1.07 and 1.04 µs for batches of 64. Runs of one build differed by 30%, so that rules out only a large loss. The count of allocations was more telling: it showed one more for each delivery, a method value in `FollowShipments`, which is now avoided.
+
+The fault check ran once after the split, with `--duration 90s --jobs 300 --seed 1`, on four cores of a machine whose 32 had a load of 50. **It failed.** While four nodes joined, one `wait` had no answer for over 8 s. It reported no other kind of violation, but it stopped after 39 s and two faults. The same command at 5bef92fe, before the split, also broke the bound of 5 s, later and at another fault, with a `wait` and two open `inp`s. Both look like bugs 171 and 641, but neither was traced to its cause.
