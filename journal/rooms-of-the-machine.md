@@ -60,3 +60,5 @@ A pointer that passes through an interface escapes to the heap. So `Move` takes 
 | 1 request of 1 job | 13,242 | 13,875 | 14,147 | 14,850 |
 | 32 requests of 1 job | 1,842 | 1,563 | 1,689 | 1,678 |
 | 1 request of 64 jobs | 926 | 865 | 945 | 844 |
+
+One fault check ran on real processes afterwards, for 30 s at 200 jobs a second, and **failed** (seed 3804927961). During the fault `greedy-clients`, one wait for keyed jobs had no answer for over 8 s. No other promise was broken. Its four cores were also compiling and simulating, and the cluster did 86 to 143 jobs a second, so overload is the likely cause. That was not shown, and the run was not repeated.
