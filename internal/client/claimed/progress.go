@@ -2,15 +2,19 @@ package claimed
 
 import (
 	"context"
+	"math"
+	"time"
 
 	"github.com/shardline/shardline/internal/client/progress"
 )
 
 func (c *Job) run() progress.Claim { return progress.Claim{Space: c.Terms.Space, ID: c.ID} }
 
-// Progress returns the job's run. Only the first call's start counts, and it needs no state.
+// Progress returns the job's run. Only the first call's start counts, and the job fills in what it knows.
 func (c *Job) Progress(start progress.Start) *progress.Run {
-	start.Saved = c.Saved
+	if start.Saved = c.Saved; c.Terms.Lease != nil {
+		start.MaxAge = time.Duration(min(c.Terms.Lease.MaxAgeMillis, math.MaxUint32)) * time.Millisecond
+	}
 	return c.Terms.Saver.Run(c.run(), start)
 }
 

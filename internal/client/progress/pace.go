@@ -16,6 +16,8 @@ const (
 	ordinaryBytes, mostPeriods = 128 << 10, 4
 	// A run rests for this many times as long as its saves take, so that a fleet slows down when its cluster does.
 	restsForEachSave = 4
+	// A claim with a maximum age ends without warning, so it has at least this many periods.
+	periodsInMaxAge = 10
 )
 
 // period returns the time between the requests for small states of a worker that has this age.
@@ -28,13 +30,22 @@ type pacer struct {
 	// sentAt is when the last one left, or when the run began.
 	sentAt time.Duration
 	// took has the lengths of the last two saves. Only the shorter counts, so that an election slows no run down.
-	took [2]time.Duration
+	took   [2]time.Duration
+	maxAge time.Duration
 }
 
 // due returns when a state of this size may leave. Times are the worker's age.
 func (p *pacer) due(size int64) time.Duration {
 	periods := min(math.Sqrt(max(float64(size)/ordinaryBytes, 1)), mostPeriods)
-	return p.sentAt + max(time.Duration(periods*float64(period(p.sentAt))), (1+restsForEachSave)*min(p.took[0], p.took[1]))
+	return p.sentAt + max(p.limit(time.Duration(periods*float64(period(p.sentAt)))), (1+restsForEachSave)*min(p.took[0], p.took[1]))
+}
+
+// limit shortens a wait to fit the claim's maximum age.
+func (p *pacer) limit(wait time.Duration) time.Duration {
+	if p.maxAge > 0 {
+		return min(wait, p.maxAge/periodsInMaxAge)
+	}
+	return wait
 }
 
 // answered notes the end of the save that left last.

@@ -72,6 +72,8 @@ type Start struct {
 	Saved *wire.Saved
 	// At is when the run began.
 	At time.Time
+	// MaxAge is the claim's, or 0.
+	MaxAge time.Duration
 	// Notice, unless it is nil, is closed when the machine is about to go. The first save after that leaves at once.
 	Notice <-chan struct{}
 	// Part, unless it is nil, is called once such a save is stored, and before anybody hears of that. It must not block or use the run.

@@ -9,6 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"github.com/shardline/shardline/internal/client/values"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -18,8 +21,8 @@ import (
 const (
 	// retryPause follows a save that the cluster could not take yet.
 	retryPause = 500 * time.Millisecond
-	// mostPuts bounds the large states that a connection sends at once, and so the memory for their pieces.
-	mostPuts = 4
+	// putBytes bounds the pieces that a connection has in memory for one shard. A shard that is down holds up no other.
+	putBytes = 32 << 20
 	// warnEvery is how often refusals are logged.
 	warnEvery = time.Minute
 	// closeWait is how long a connection that is being closed waits for states of which nothing gets through.
@@ -36,7 +39,6 @@ type Claim struct {
 type Saver struct {
 	cluster Cluster
 	born    time.Time
-	puts    chan struct{}
 	// count is that of runs, so that a job which saves nothing takes no lock.
 	count atomic.Int64
 	// movedAt is the age at which the cluster last took some of a state that was being flushed.
@@ -45,6 +47,8 @@ type Saver struct {
 	mu     sync.Mutex
 	runs   map[Claim]*Run
 	serial uint64
+	// putRoom is what is left of putBytes, by shard.
+	putRoom map[uint32]*semaphore.Weighted
 	// small has the runs with a small state waiting and none on its way. A round sends those that are due.
 	small map[*Run]struct{}
 	// nextRound is when alarm rings, if isSet.
@@ -56,7 +60,7 @@ type Saver struct {
 
 // NewSaver returns the saver of a connection that has just been made.
 func NewSaver(cluster Cluster) *Saver {
-	s := &Saver{cluster: cluster, born: time.Now(), puts: make(chan struct{}, mostPuts), runs: map[Claim]*Run{}, small: map[*Run]struct{}{}}
+	s := &Saver{cluster: cluster, born: time.Now(), putRoom: map[uint32]*semaphore.Weighted{}, runs: map[Claim]*Run{}, small: map[*Run]struct{}{}}
 	s.alarm.Ring = s.sendRound
 	return s
 }
@@ -72,7 +76,7 @@ func (s *Saver) Run(claim Claim, start Start) *Run {
 	defer s.mu.Unlock()
 	r := s.runs[claim]
 	if r == nil {
-		r = &Run{saver: s, claim: claim, start: start, pacer: pacer{sentAt: start.At.Sub(s.born)}}
+		r = &Run{saver: s, claim: claim, start: start, pacer: pacer{sentAt: start.At.Sub(s.born), maxAge: start.MaxAge}}
 		r.life, r.end = context.WithCancel(context.Background())
 		r.alarm.Ring = func() { s.sendLarge(r) }
 		s.runs[claim] = r
@@ -159,7 +163,7 @@ func (s *Saver) schedule(r *Run) {
 		s.small[r] = struct{}{}
 		due := r.due()
 		if !r.isHurried() {
-			due = max(due, s.lastRound+period(s.lastRound))
+			due = max(due, s.lastRound+r.pacer.limit(period(s.lastRound)))
 		}
 		if !s.isSet || due < s.nextRound {
 			s.isSet, s.nextRound = true, due
@@ -201,31 +205,40 @@ func (s *Saver) sendRound() {
 	}
 }
 
-// sendLarge takes the run's newest state only when its turn has come.
+// sendLarge takes the run's newest state only when there is room to put it.
 func (s *Saver) sendLarge(r *Run) {
-	s.mu.Lock()
-	isDue := r.waiting != nil && r.sending == nil && !r.waiting.isSmall() && r.due() <= s.age()
-	if isDue {
-		r.sending = &draft{} // which keeps further alarms away
-	}
-	s.mu.Unlock()
-	if !isDue {
+	room, size := s.queueLarge(r)
+	if room == nil || room.Acquire(r.life, size) != nil {
 		return
 	}
-	s.puts <- struct{}{}
 	s.mu.Lock()
-	d := r.waiting
+	d := r.waiting // It is nil if the run has just ended.
 	r.waiting, r.sending, r.pacer.sentAt = nil, d, s.age()
 	s.mu.Unlock()
 	var err error
 	if d != nil && !d.isSmall() {
 		d.value, err = s.cluster.Put(r.life, r.claim, &moving{d.reader(), r})
 	}
-	if <-s.puts; err != nil {
+	if room.Release(size); err != nil {
 		s.hear([]*Run{r}, []error{err})
 	} else if d != nil {
 		s.send([]*Run{r})
 	}
+}
+
+// queueLarge returns the room that a run's large state needs, or nil if none is due.
+func (s *Saver) queueLarge(r *Run) (room *semaphore.Weighted, size int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r.waiting == nil || r.sending != nil || r.waiting.isSmall() || r.due() > s.age() {
+		return nil, 0
+	}
+	r.sending = &draft{} // which keeps further alarms away
+	if room = s.putRoom[r.claim.ID.Shard]; room == nil {
+		room = semaphore.NewWeighted(putBytes)
+		s.putRoom[r.claim.ID.Shard] = room
+	}
+	return room, min(r.waiting.size, values.PiecesInFlight*limits.PieceBytes)
 }
 
 // moving notes that a put is getting on.

@@ -58,7 +58,14 @@ func (c *fakeCluster) with(do func()) {
 
 func (c *fakeCluster) CheckSaves() error { return nil }
 
-func (c *fakeCluster) Put(_ context.Context, _ Claim, state io.ReadSeeker) (*wire.Value, error) {
+// downShard answers no put.
+const downShard = 1
+
+func (c *fakeCluster) Put(ctx context.Context, claim Claim, state io.ReadSeeker) (*wire.Value, error) {
+	if claim.ID.Shard == downShard {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	data, err := io.ReadAll(state)
 	return &wire.Value{Hash: data}, err
 }
@@ -154,6 +161,32 @@ func TestAShortJobSendsNothingUnlessItIsFlushed(t *testing.T) {
 		require.Equal(t, 4, c.stored(2))
 		require.EqualValues(t, 15000, c.states[2].RanMillis)
 		require.ErrorIs(t, done.Save(state(5)), errEnded)
+	})
+}
+
+func TestAClaimWithAMaximumAgeSavesWithinIt(t *testing.T) {
+	forEachSize(t, func(t *testing.T, c *fakeCluster, state func(int) State) {
+		time.Sleep(24 * time.Hour)
+		r := c.begin(1, Start{MaxAge: 20 * time.Second})
+		for second := range 20 {
+			require.NoError(t, r.Save(state(second)))
+			time.Sleep(time.Second)
+		}
+		require.GreaterOrEqual(t, c.stored(1), 17)
+	})
+}
+
+func TestAShardThatIsDownHoldsUpNoOthersStatesAndNoClose(t *testing.T) {
+	inBubble(t, func(t *testing.T, c *fakeCluster) {
+		large := Bytes(bytes.Repeat([]byte("7 "), putBytes/8))
+		for secret := range uint64(10) {
+			require.NoError(t, c.Run(Claim{ID: wire.ClaimID{Shard: downShard, Secret: secret}}, Start{At: time.Now()}).Save(large))
+		}
+		time.Sleep(time.Minute)
+		require.NoError(t, c.begin(1, Start{}).SaveAndWait(t.Context(), large))
+		began := time.Now()
+		c.Close()
+		require.Equal(t, closeWait, time.Since(began))
 	})
 }
 
