@@ -86,6 +86,7 @@ var workloads = map[string]workload{
 	"values":     startValues,
 	"saves":      startSaves,
 	"pauses":     startPauses,
+	"copies":     startSecondCopies,
 }
 
 // Workloads lists the names that Config.Workloads may hold.
