@@ -42,6 +42,7 @@ var Bugs = slices.Concat(
 	repairBugs,
 	saveBugs,
 	scheduleBugs,
+	secondCopyBugs,
 	settleBugs,
 	sharingBugs,
 	shortcutBugs,
