@@ -44,6 +44,8 @@ type client struct {
 	servesHTTP bool
 	// machine, if set, makes it ask for advice. It only notes where it was last advised to go.
 	machine, advisedTo string
+	// host is shown beside its claims.
+	host string
 	// onLoss, if set, makes it ask to be told of the claims that it loses.
 	onLoss func(wire.ClaimID)
 	// sentUntil is when the last frame of any of its connections arrives.
@@ -300,7 +302,7 @@ func (c *client) reconnect() {
 		}
 	})
 	hello := &wire.Hello{Version: wire.Version, Client: c.id, Claims: slices.Clone(c.claims), Resends: !c.cannotResend, Machine: c.machine}
-	hello.Losses = c.onLoss != nil
+	hello.Losses, hello.Host = c.onLoss != nil, c.host
 	if c.connections++; !c.unnumbered {
 		hello.Number = c.connections
 	}

@@ -240,7 +240,9 @@ func (sc *secondCopies) fail(t *world.Task, r *copiedRun) {
 	job.excuses++
 	reply := r.worker.insist(t, wire.Request{Op: wire.OpFail, Space: s.space, Claim: &r.claim})
 	// A claim that began as a holder, and outlasts the failure, shows that this was a copy's.
-	if reply.Code == "" && slices.ContainsFunc(earlier, func(other *copiedRun) bool { return !other.note.IsSecondCopy && sc.areInForce(t, r.worker.client, other) }) {
+	if reply.Code == "" && slices.ContainsFunc(earlier, func(other *copiedRun) bool {
+		return !other.note.IsSecondCopy && sc.areInForce(t, r.worker.client, other)
+	}) {
 		job.excuses--
 		s.counts["copies failed beside their holders"]++
 	}

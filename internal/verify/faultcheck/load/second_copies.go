@@ -68,7 +68,9 @@ func (b *copiedBag) anyJob() shardline.Pattern {
 }
 
 func (b *copiedBag) work(ctx context.Context, c *client) {
-	handle := func(ctx context.Context, job shardline.Tuple) (shardline.Effects, error) { return b.handle(ctx, c, job) }
+	handle := func(ctx context.Context, job shardline.Tuple) (shardline.Effects, error) {
+		return b.handle(ctx, c, job)
+	}
 	err := c.Work(ctx, b.anyJob(), handle, shardline.WithSecondCopies(), shardline.WithSlots(3), shardline.WithLease(lease), shardline.WithTries(claimTries),
 		shardline.WithObserver(func(report shardline.JobReport) { b.observe(c, report) }))
 	if ctx.Err() == nil {

@@ -2,7 +2,7 @@ package planted
 
 import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
 
-const secondCopiesFile = machineDir + "second_copies.go"
+const secondCopiesFile, stragglerFile = machineDir + "second_copies.go", "internal/core/straggler/straggler.go"
 
 func inSimulatedCopies(says string) goTest {
 	return goTest{"./internal/verify/sim", "TestSecondCopies", says}
@@ -41,7 +41,32 @@ var secondCopyBugs = []Bug{
 	},
 	{
 		Name:  "hung-copy-is-never-replaced",
-		edits: []edit{{"internal/core/straggler/straggler.go", "return job.Since>>job.Ended > l.Late+l.Late/2 || job.Silence>>job.Ended > l.Quiet", "return false"}},
+		edits: []edit{{stragglerFile, "return job.Since>>job.Ended > l.Late+l.Late/2 || job.Silence>>job.Ended > l.Quiet", "return false"}},
 		test:  inSimulatedCopies("hung runs hold up the end"),
+	},
+	{
+		Name:  "failing-copies-never-wait",
+		edits: []edit{{stragglerFile, "promptCopies = 3", "promptCopies = 1 << 20"}},
+		test:  goTest{"./internal/verify/sim", "TestIdleSlotsCostNothingAndCopiesThatAlwaysFailAreFew", "not bounded"},
+	},
+	{
+		Name:  "copy-stays-on-its-holders-host",
+		edits: []edit{{stragglerFile, "taker.SharesHost || !taker", "!taker"}},
+		test:  goTest{"./internal/verify/sim", "TestACopyGoesToAnotherHostIfOneIsIdle", "no copy came"},
+	},
+	{
+		Name:  "outage-counts-as-a-jobs-length",
+		edits: []edit{{leaderDir + "leader.go", "l.logBreak(r.machine.Clock())", ""}},
+		test:  goTest{"./internal/verify/sim", "TestAnOutageIsNoPartOfAJobsLength", "no copy came"},
+	},
+	{
+		Name:  "clocks-jump-counts-as-a-jobs-length",
+		edits: []edit{{leaderDir + "log.go", "l.followClock()", ""}},
+		test:  goTest{"./internal/verify/sim", "TestAJumpOfTheClockIsNoPartOfAJobsLength", "no copy came"},
+	},
+	{
+		Name:  "restart-forgets-the-jobs-lengths",
+		edits: []edit{{machineDir + "persist.go", "m.copies.Save()", ""}},
+		test:  goTest{"./internal/verify/sim", "TestAHungJobIsCopiedAfterAllNodesHaveRestarted", "no copy came"},
 	},
 }

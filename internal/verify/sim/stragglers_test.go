@@ -1,0 +1,160 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/verify/sim/world"
+)
+
+// These stories have the cluster and the two jobs of a leaseScript.
+
+func playStragglers(t *testing.T, script func(*leaseScript)) {
+	t.Parallel()
+	playLeaseScriptFrom(t, wire.LatestVersion, 3, script)
+}
+
+var withCopies = wire.Lease{SecondCopies: true}
+
+func (l *leaseScript) claimOrCopy(c *client) *call {
+	return c.start(wire.Request{Op: wire.OpClaim, Space: l.space, Pattern: anyJob, Lease: &withCopies, Offers: true}, forever)
+}
+
+func (l *leaseScript) finish(claim wire.ClaimID) {
+	l.worker.must(l.task, wire.Request{Op: wire.OpFinish, Claim: &claim})
+	l.worker.forget(heldJob{claim: claim})
+}
+
+// straggle finishes the first job, with meanwhile for its work, and claims the second.
+func (l *leaseScript) straggle(meanwhile func()) wire.ClaimID {
+	first := l.claim(withCopies)
+	meanwhile()
+	l.finish(first)
+	return l.claim(withCopies)
+}
+
+func (l *leaseScript) requireCopy(waiting *call, within time.Duration) wire.ClaimID {
+	l.require(l.task.Await(within, func() bool { return !waiting.open() }), "no copy came", l.openCalls)
+	l.require(len(waiting.reply.Notes) == 1 && waiting.reply.Notes[0].IsSecondCopy, "that is no copy", func() string { return fmt.Sprint(*waiting.reply) })
+	return waiting.reply.Claims[0]
+}
+
+func (l *leaseScript) restartNodes(after time.Duration) {
+	for _, v := range l.servers[:3] {
+		v.Kill()
+	}
+	l.pass(after)
+	for _, v := range l.servers[:3] {
+		v.start()
+	}
+}
+
+func TestAnOutageIsNoPartOfAJobsLength(t *testing.T) {
+	playStragglers(t, func(l *leaseScript) {
+		l.straggle(func() { l.restartNodes(time.Minute) })
+		l.requireCopy(l.claimOrCopy(l.newClientAt(l.other)), 20*time.Second)
+	})
+}
+
+func TestAJumpOfTheClockIsNoPartOfAJobsLength(t *testing.T) {
+	playStragglers(t, func(l *leaseScript) {
+		l.straggle(func() {
+			l.other.Kill()
+			l.other.Skew = time.Hour
+			l.other.start()
+			l.newClientAt(l.other).must(l.task, wire.Request{Op: wire.OpOut, Tuples: encode("job", "of another bag")})
+			l.pass(time.Second)
+		})
+		l.requireCopy(l.claimOrCopy(l.newClientAt(l.other)), 20*time.Second)
+	})
+}
+
+func TestAHungJobIsCopiedAfterAllNodesHaveRestarted(t *testing.T) {
+	playStragglers(t, func(l *leaseScript) {
+		l.straggle(func() {})
+		l.pass(2 * time.Minute) // A checkpoint takes the finish out of the log.
+		l.restartNodes(0)
+		l.requireCopy(l.claimOrCopy(l.newClientAt(l.other)), 20*time.Second)
+	})
+}
+
+func TestAHealthyJobGetsNoCopy(t *testing.T) {
+	playStragglers(t, func(l *leaseScript) {
+		l.straggle(func() { l.pass(time.Minute) })
+		waiting := l.claimOrCopy(l.newClientAt(l.other))
+		l.pass(55 * time.Second)
+		l.require(waiting.open(), "a job was copied before it had run as long as the last", l.openCalls)
+		l.requireCopy(waiting, 10*time.Second)
+	})
+}
+
+func TestACopyGoesToAnotherHostIfOneIsIdle(t *testing.T) {
+	playStragglers(t, func(l *leaseScript) {
+		l.worker = l.startClient(&client{only: l.first, host: "sick"})
+		l.straggle(func() { l.pass(5 * time.Second) })
+		var waiting []*call
+		for _, host := range []string{"sick", "sick", "healthy", "sick"} {
+			// Each has finished a job, of another bag.
+			c := l.startClient(&client{only: l.other, host: host})
+			c.must(l.task, wire.Request{Op: wire.OpOut, Tuples: encode("other", 0)})
+			claim := c.must(l.task, wire.Request{Op: wire.OpClaim, Pattern: encode("other", 0)}).Claims[0]
+			c.must(l.task, wire.Request{Op: wire.OpFinish, Claim: &claim})
+			waiting = append(waiting, l.claimOrCopy(c))
+		}
+		l.requireCopy(waiting[2], 7*time.Second)
+	})
+}
+
+// A crowd of idle slots causes no request until a job is behind, and then about one for each gateway.
+func TestIdleSlotsCostNothingAndCopiesThatAlwaysFailAreFew(t *testing.T) {
+	playStragglers(t, func(l *leaseScript) {
+		l.straggle(func() {})
+		copies := 0
+		for i := range 20 {
+			c := l.newClientAt(l.servers[i%len(l.servers)])
+			for range 25 {
+				l.Spawn(func(t *world.Task) {
+					for {
+						claim := l.claimOrCopy(c).wait(t).Claims[0]
+						copies++
+						c.must(t, wire.Request{Op: wire.OpFail, Claim: &claim})
+						c.forget(heldJob{claim: claim})
+					}
+				})
+			}
+		}
+		l.pass(2 * time.Minute)
+		offers := l.counts["offers accepted"]
+		l.require(4 <= copies && copies <= 12 && offers <= copies*len(l.servers), "the copies are not bounded", func() string {
+			return fmt.Sprintf("%d copies, and %d offers", copies, offers)
+		})
+		l.require(l.claimed() == 1, "failed copies have parked their job", l.openCalls)
+	})
+}
+
+func (l *leaseScript) save(c *client, claim wire.ClaimID, serial uint64) error {
+	return c.must(l.task, wire.Request{Op: wire.OpSettle, Shard: claim.Shard, Saves: []wire.Save{{Claim: claim.Secret, Serial: serial}}}).SaveErr(0)
+}
+
+func TestACopyThatWasMadeForSilenceYieldsToItsHoldersSave(t *testing.T) {
+	playStragglers(t, func(l *leaseScript) {
+		holder, other := l.claim(withCopies), l.newClientAt(l.other)
+		l.claim(wire.Lease{})
+		require.NoError(t, l.save(l.worker, holder, 1))
+		second := l.requireCopy(l.claimOrCopy(other), 10*time.Second)
+		require.NoError(t, l.save(l.worker, holder, 2))
+		require.True(t, errcode.Is(l.save(other, second, 1), errcode.ClaimLost))
+
+		// Once the next copy has saved, the holder is behind it for good.
+		second = l.requireCopy(l.claimOrCopy(other), 10*time.Second)
+		require.NoError(t, l.save(other, second, 1))
+		require.True(t, errcode.Is(l.save(l.worker, holder, 3), errcode.Shadowed))
+		other.must(l.task, wire.Request{Op: wire.OpRelease, Claim: &second})
+		require.True(t, errcode.Is(l.save(l.worker, holder, 3), errcode.ClaimLost))
+	})
+}
