@@ -67,8 +67,7 @@ func TestAJumpOfTheClockIsNoPartOfAJobsLength(t *testing.T) {
 			l.other.Kill()
 			l.other.Skew = time.Hour
 			l.other.start()
-			l.newClientAt(l.other).must(l.task, wire.Request{Op: wire.OpOut, Tuples: encode("job", "of another bag")})
-			l.pass(time.Second)
+			l.newClientAt(l.other).must(l.task, wire.Request{Op: wire.OpCount, Pattern: anyJob}) // Its call moves the leader's clock.
 		})
 		l.requireCopy(l.claimOrCopy(l.newClientAt(l.other)), 20*time.Second)
 	})
@@ -80,6 +79,19 @@ func TestAHungJobIsCopiedAfterAllNodesHaveRestarted(t *testing.T) {
 		l.pass(2 * time.Minute) // A checkpoint takes the finish out of the log.
 		l.restartNodes(0)
 		l.requireCopy(l.claimOrCopy(l.newClientAt(l.other)), 20*time.Second)
+	})
+}
+
+func TestTwoClaimsAreStillOneJobAfterAllNodesHaveRestarted(t *testing.T) {
+	playStragglers(t, func(l *leaseScript) {
+		holder, other := l.straggle(func() {}), l.newClientAt(l.other)
+		second := l.requireCopy(l.claimOrCopy(other), 10*time.Second)
+		l.pass(2 * time.Minute)
+		l.restartNodes(0)
+		l.require(l.claimed() == 1, "the job is not counted once", l.openCalls)
+		other.must(l.task, wire.Request{Op: wire.OpFinish, Claim: &second})
+		late := l.worker.do(l.task, wire.Request{Op: wire.OpFinish, Space: l.space, Claim: &holder})
+		l.require(late.Code == string(errcode.ClaimLost) && l.claimed() == 0, "the job has outlasted its finish", l.openCalls)
 	})
 }
 

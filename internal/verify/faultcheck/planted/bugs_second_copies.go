@@ -32,7 +32,7 @@ var secondCopyBugs = []Bug{
 	{
 		Name:  "copy-is-counted-after-a-restart",
 		edits: []edit{{secondCopiesFile, "\t\tm.claims.markAsCopy(m.claims.get(pair.Copy))\n", "\t\tm.claims.get(pair.Copy).run.copyUntil = stillCopy\n"}},
-		test:  inSimulatedCopies("was counted as"),
+		test:  goTest{"./internal/verify/sim", "TestTwoClaimsAreStillOneJobAfterAllNodesHaveRestarted", "not counted once"},
 	},
 	{
 		Name:  "group-hears-of-a-holder-that-its-copy-replaces",
