@@ -1,10 +1,12 @@
 """Saved progress, the notice, and leaving in an outage."""
 
 import http.server
+import io
 import os
 import pickle
 import signal
 import subprocess
+import tarfile
 import threading
 import time
 from contextlib import closing, nullcontext
@@ -79,6 +81,26 @@ def test_a_save_outlives_an_exception_and_a_program_that_is_stopped(space, spawn
     assert space.try_claim(*JOB).saved == b"12"
 
 
+def test_a_folder_stays_in_its_place(space, tmp_path):
+    state = io.BytesIO()
+    with tarfile.open(fileobj=state, mode="w") as archive:
+        for name, kind in (
+            ("", tarfile.DIRTYPE),
+            ("link", tarfile.SYMTYPE),
+            ("link/stray", tarfile.REGTYPE),
+        ):
+            entry = tarfile.TarInfo(f"shardline-saved-folder/{name}")
+            entry.type, entry.linkname = kind, str(tmp_path)
+            archive.addfile(entry)
+    space.out("job", 1)
+    job = space.claim(*JOB)
+    job.save(state.getvalue())
+    job.release()
+    with pytest.raises(shardline.Invalid, match="outside it"):
+        saved(space.claim(*JOB), "saved_path")
+    assert not (tmp_path / "stray").exists()
+
+
 def test_a_run_that_has_lost_its_claim_cannot_save(space):
     space.out("job", 1)
     stale = space.claim(*JOB)
@@ -145,6 +167,8 @@ def test_a_folder_passes_between_python_and_the_worker(space, shardline_cluster,
     flags = f"--addr={shardline_cluster.addresses}", f"--space={space.name}", "--limit=1"
     subprocess.run([program, "work", '("job", ?int)', *flags, "--", "sh", "-c", script, program])
     job = space.claim(*JOB)
+    with pytest.raises(shardline.Invalid, match="saved a folder"):
+        saved(job)
     assert_is_that_folder(job.saved_path)
     assert (job.saved_path / "more").read_text() == "from the child, and a script\n"
 

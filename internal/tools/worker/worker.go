@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os/exec"
 	"slices"
 	"strings"
@@ -137,8 +138,12 @@ func Run(ctx context.Context, client *shardline.Client, c Config) (totals Totals
 	}
 	defer w.guard.Stop()
 	defer w.passOnNotice()()
-	if err := w.inEachSpace(ctx, w.Results.FitSpace); ctx.Err() != nil {
+	fitting, stopFitting := context.WithTimeout(ctx, cmp.Or(c.Loop.UnreachableLimit, math.MaxInt64))
+	defer stopFitting()
+	if err := w.inEachSpace(fitting, w.Results.FitSpace); ctx.Err() != nil {
 		return totals, c.Loop.Stopped(ctx)
+	} else if err != nil && fitting.Err() != nil {
+		return totals, fmt.Errorf("%w: %w", loop.ErrUnreachable, err)
 	} else if err != nil {
 		return totals, err
 	}

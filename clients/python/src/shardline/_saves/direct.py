@@ -25,6 +25,7 @@ from .._transport.wire import ClaimID, Message
 from .._values.transfer import Source, Transfer
 from ..errors import (
     ClaimLost,
+    Closed,
     Invalid,
     NoSpace,
     NoValue,
@@ -85,26 +86,47 @@ class Saves:
             if self._saved is not None and self._path is None:
                 folder = tempfile.mkdtemp(prefix="shardline-saved-")
                 self._remove = weakref.finalize(self, _remove_own, folder, self.pid)
+                lifecycle.before_closing[self._remove] = self._client
                 path = Path(folder, "saved")
                 try:
                     with path.open("wb") as file:
-                        fetch.get_state(self._space, self._claim, self._saved, file.write)
+                        self._fetch(fetch, file)
                     files.unpack(path)
-                except BaseException as error:
-                    self._remove()
-                    if isinstance(error, NoValue) and self._made:
-                        raise Invalid(
-                            "this run has replaced the state from which it began; "
-                            "read that before the first save"
-                        ) from None
+                except BaseException:
+                    self._remove_copy()
                     raise
                 self._path = path
             return self._path
 
     def read(self, fetch: Transfer) -> bytes | None:
-        if self._bytes is None and (path := self.path(fetch)) is not None:
-            self._bytes = files.read(path)
-        return self._bytes
+        """Return the bytes of that state."""
+        with self._fetching:
+            if self._saved is not None and self._bytes is None:
+                fetched = io.BytesIO()
+                self._fetch(fetch, fetched)
+                self._bytes = fetched.getvalue()
+            return None if self._bytes is None else files.unless_folder(self._bytes)
+
+    def _fetch(self, fetch: Transfer, sink: IO[bytes]) -> None:
+        assert self._saved is not None
+        try:
+            if self._bytes is not None:
+                sink.write(self._bytes)
+            elif self._path is not None:
+                sink.write(files.read(self._path))
+            else:
+                fetch.get_state(self._space, self._claim, self._saved, sink.write)
+        except NoValue:
+            if not self._made:
+                raise
+            raise Invalid(
+                "this run has replaced the state from which it began; "
+                "read that before the first save"
+            ) from None
+
+    def _remove_copy(self) -> None:
+        lifecycle.before_closing.pop(self._remove, None)
+        self._remove()
 
     def save(self, source: Source, *, hurry: bool) -> int:
         """Take a copy of the state, and return its serial."""
@@ -146,7 +168,10 @@ class Saves:
         with self._changed:
             self._is_shadowed = False
             self._hurry()
-        while self._is_sending and not self._is_shadowed and time.monotonic() < limit:
+            serial = self._made
+        while max(self._stored, self._refused) < serial and time.monotonic() < limit:
+            if self._is_shadowed or self._has_ended:
+                return
             yield _POLL_SECONDS
 
     def _flush_at_close(self) -> None:
@@ -162,7 +187,7 @@ class Saves:
             self._changed.notify()
         self._sender.stop()
         if self._path is not None:
-            self._remove()
+            self._remove_copy()
 
     def _hurry(self) -> None:
         self._hurried = self._made
@@ -213,7 +238,7 @@ class Saves:
     def _note_failure(self, draft: _Draft, error: Exception) -> None:
         is_shadowed = isinstance(error, ShardlineError) and error.code == _SHADOWED
         with self._changed:
-            self._has_ended |= isinstance(error, (ClaimLost, NoSpace))
+            self._has_ended |= isinstance(error, (ClaimLost, Closed, NoSpace))
             is_passing = (is_shadowed or isinstance(error, _PASSING)) and not self._has_ended
             if is_passing and self._waiting is None:
                 self._waiting = draft

@@ -17,6 +17,8 @@ from .._values.transfer import Source, view_of
 from ..errors import Invalid
 
 _ROOT = "shardline-saved-folder"
+_FOLDER_START = f"{_ROOT}/\0".encode()
+_USE_PATH = "this job has saved a folder; use job.saved_path"
 _CHUNK_BYTES = 1 << 20
 
 
@@ -79,7 +81,7 @@ def _check_unchanged(file: IO[bytes], before: os.stat_result) -> None:
 def unpack(path: Path) -> None:
     """Replace the file of a folder's state by that folder. Leave any other file as it is."""
     with path.open("rb") as file:
-        if file.read(len(_ROOT) + 2) != f"{_ROOT}/\0".encode():
+        if file.read(len(_FOLDER_START)) != _FOLDER_START:
             return
         file.seek(0)
         path.unlink()
@@ -108,5 +110,11 @@ def _unpack_entry(archive: tarfile.TarFile, entry: tarfile.TarInfo, folder: Path
 def read(path: Path) -> bytes:
     """Return the bytes of a state that has been put back."""
     if path.is_dir():
-        raise Invalid("this job has saved a folder; use job.saved_path")
+        raise Invalid(_USE_PATH)
     return path.read_bytes()
+
+
+def unless_folder(state: bytes) -> bytes:
+    if state.startswith(_FOLDER_START):
+        raise Invalid(_USE_PATH)
+    return state
