@@ -1,7 +1,10 @@
 package test
 
 import (
+	"bytes"
 	"context"
+	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -236,5 +239,65 @@ func TestAJobIsCopiedOnlyIfBothWorkersAllowItAndItsBagIsOpen(t *testing.T) {
 			}
 			s.startPuppet("other", intJobs, c.other...).requireIdle()
 		})
+	}
+}
+
+// saveWithValue puts a value and saves a state, as a run would whose state names that value.
+func (s *space) saveWithValue(run *puppetRun, state []byte) (ref string) {
+	s.t.Helper()
+	ref, err := sl.ClaimOf(run.ctx).Put(s.ctx, strings.NewReader("frame"))
+	require.NoError(s.t, err)
+	require.NoError(s.t, sl.ClaimOf(run.ctx).SaveAndWait(s.ctx, state))
+	return ref
+}
+
+func (s *space) requireResumes(run *puppetRun, want []byte) {
+	s.t.Helper()
+	state, err := sl.ClaimOf(run.ctx).Saved(s.ctx)
+	require.NoError(s.t, err)
+	require.True(s.t, bytes.Equal(want, state), "it has %d bytes, from %v", len(state), state[:min(len(state), 4)])
+}
+
+func TestACopyResumesFromTheSaveAndOnlyItMaySave(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{100, 1_200_000} {
+		for _, ending := range []string{"the holder finishes", "the holder stops", "the copy fails"} {
+			t.Run(fmt.Sprint(size, " bytes, ", ending), func(t *testing.T) {
+				s, state := newSpace(t, nil), func(n byte) []byte { return bytes.Repeat([]byte{n}, size) }
+				holder, first := s.straggle(intJobs, nil, sl.WithSecondCopies())
+				earlyRef := s.saveWithValue(first, state(1))
+				other := s.startPuppet("copy", intJobs, sl.WithSecondCopies())
+				second := other.next()
+				s.requireResumes(second, state(1))
+				lateRef := s.saveWithValue(second, state(2))
+				require.ErrorIs(t, sl.ClaimOf(first.ctx).SaveAndWait(s.briefly(), state(3)), sl.ErrOutcomeUnknown)
+
+				switch ending {
+				case "the holder finishes":
+					require.Equal(t, sl.JobFinished, holder.end(first, nil).Outcome)
+					other.requireStopped(second)
+					require.NoError(t, s.Get(s.ctx, earlyRef, io.Discard))
+					require.ErrorIs(t, s.Get(s.ctx, lateRef, io.Discard), sl.ErrNoValue, "the loser's value is left")
+					return
+				case "the holder stops":
+					holder.stop()
+					require.NoError(t, receive(s, holder.ended))
+					require.NoError(t, second.ctx.Err())
+					other.stop()
+				default:
+					_, err := s.Pause(s.ctx, intJobs)
+					require.NoError(t, err)
+					other.end(second, errPoison)
+					holder.requireStopped(first)
+					holder.stop()
+					other.stop()
+					receive(s, holder.ended)
+				}
+				require.NoError(t, receive(s, other.ended))
+				_, err := s.Unpause(s.ctx, intJobs)
+				require.NoError(t, err)
+				s.requireSaved(state(2), 0)
+			})
+		}
 	}
 }

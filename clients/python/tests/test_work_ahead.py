@@ -125,6 +125,22 @@ def test_a_job_that_is_taken_back_is_stopped(space, tmp_path):
     assert results(space) == [0]
 
 
+def test_a_second_copy_ends_a_job_that_hangs(space, tmp_path):
+    def dock(job):
+        if job.tuple[1] == 1:
+            with suppress(FileExistsError):
+                (tmp_path / "hung").mkdir()
+                time.sleep(600)
+        note(job)
+
+    load(space, 2)
+    with working(space, dock, until_done=True, second_copies=True) as loop:
+        eventually((tmp_path / "hung").exists)
+        space.work(dock, *JOB, until_done=True, second_copies=True, idle_timeout=60)
+        loop.result(timeout=60)
+    assert results(space) == [0, 1]
+
+
 def test_ahead_limits_the_unstarted_jobs(behind_proxy, proxy, space):
     load(space, 500)
     behind_proxy.work(note, *JOB, until_done=True, ahead=3)

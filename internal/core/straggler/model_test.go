@@ -32,6 +32,8 @@ type campaign struct {
 	slow, hung float64
 	// hangsLate has the hung ones work until the last job starts, so that nothing warns of them.
 	hangsLate bool
+	// isBeyondTarget asks only that it ends.
+	isBeyondTarget bool
 }
 
 // rules changes what the package has decided, to show what each rule gains.
@@ -366,6 +368,9 @@ func (m *model) offer(behind *Job, found *Findings, waited uint64) bool {
 // outcome has the time from the last job's first start to the last result, in lengths of the longest job. The costs are percentages of the bill.
 type outcome struct{ end, doubled, needless, copies float64 }
 
+// givenUp is the end at which a run is cut off.
+const givenUp = 10
+
 func (c campaign) run(r rules, seed uint64) outcome {
 	m := &model{campaign: c, rules: r, random: rand.New(rand.NewPCG(seed, 0)), running: map[uint64]*job{}, known: Unknown}
 	m.unwritten = int(float64(c.slots) * float64(c.work) / c.mean)
@@ -373,7 +378,6 @@ func (c campaign) run(r rules, seed uint64) outcome {
 		m.after(m.random.Uint64N(uint64(min(c.mean, minute))), m.boot)
 	}
 	m.after(0, m.survey)
-	const givenUp = 10
 	for m.unwritten+len(m.returned)+len(m.running) > 0 && (m.unwritten > 0 || float64(m.now-m.emptiedAt) < givenUp*m.longestJob) {
 		next := heap.Pop(&m.events).(event)
 		m.now = next.at
@@ -402,6 +406,10 @@ func campaigns(shrink int) []campaign {
 		vary(short, "one slot a machine", func(c *campaign) { c.machineSlots = 1 }),
 		vary(short, "half the slots idle", func(c *campaign) { c.trickle, c.work = 0.5, 5*minute }),
 		vary(short, "late hangs", func(c *campaign) { c.slow, c.hung, c.hangsLate = 0, 0.01, true }),
+		vary(short, "half idle, late hangs", func(c *campaign) { c.trickle, c.work, c.slow, c.hung, c.hangsLate = 0.5, minute, 0, 0.01, true }),
+		vary(short, "half idle, a tenth hang late", func(c *campaign) {
+			c.trickle, c.work, c.slow, c.hung, c.hangsLate, c.isBeyondTarget = 0.5, minute, 0, 0.1, true, true
+		}),
 		vary(short, "one of four slow", func(c *campaign) { c.slots, c.slow, c.hung = 64, 0.25, 0 }),
 		vary(bundles, "late hangs", func(c *campaign) { c.slow, c.hung, c.hangsLate = 0, 0.01, true }),
 		vary(bundles, "no saves", func(c *campaign) { c.saveEvery, c.lifetime = 0, 0 }),
@@ -435,7 +443,9 @@ func TestModel(t *testing.T) {
 					worst = outcome{end: max(worst.end, o.end), needless: max(worst.needless, o.needless)}
 				}
 				t.Logf("%-45s %-13s end %.2f (worst %.2f), copies %.2f%%, needless %.2f%%, %.0f made", c.name, r.name, mean.end, worst.end, mean.doubled, mean.needless, mean.copies)
-				if r.name == "chosen" {
+				if r.name == "chosen" && c.isBeyondTarget {
+					require.Less(t, worst.end, float64(givenUp))
+				} else if r.name == "chosen" {
 					require.Less(t, worst.end, 2.0)
 					require.Less(t, worst.needless, 1.0)
 				}
