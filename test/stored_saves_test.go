@@ -292,6 +292,7 @@ func TestACapOrAnUndoneTakeLeavesNoSaveBehind(t *testing.T) {
 		s.begin(wire.Lease{}).saves(randomState(size)).release()
 		pattern, err := tuple.Append(nil, "job", tuple.Int)
 		require.NoError(t, err)
+		require.Nil(t, s.call(wire.Request{Op: wire.OpScan, Pattern: pattern}).Notes[0].Saved, "a full page of saves would not fit in an answer")
 		taken, err := s.values.Session.Take(s.ctx, &wire.Request{Op: wire.OpIn, Space: s.id, Pattern: pattern})
 		require.NoError(t, err)
 		require.NoError(t, taken.Undo(s.ctx, 0))

@@ -114,6 +114,20 @@ func betweenClaims(note wire.Note) wire.Note {
 	return note
 }
 
+// hideSaves is for the notes of a take or a scan. Those may be many more than a claim's, and would not fit in an answer with their saves.
+func hideSaves(notes []wire.Note) {
+	for i := range notes {
+		notes[i].Saved = nil
+	}
+}
+
+// hideUnlessParked hides the save in a page's last note. Pages of parked jobs are short.
+func hideUnlessParked(bag store.BagKey, page *command.Outcome) {
+	if bag.Area() != wire.Parked {
+		hideSaves(page.Notes[len(page.Notes)-1:])
+	}
+}
+
 // failPreempted is fail for a run that was stopped from outside. The job's next save takes that failure back.
 func (m *Machine) failPreempted(claim *Claim, reason string, delayMillis uint64) (parked bool) {
 	if m.Version() >= wire.Version6 {

@@ -103,6 +103,7 @@ func (m *Machine) takeFromBag(c *command.Take, pick *command.Pick) command.Outco
 	default:
 		m.Tallies.TallyRemoval(bag, haul.Count)
 		m.Groups.NoteTaker(c)
+		hideSaves(haul.Notes) // They go with the take, even if that is undone.
 	}
 	return haul
 }
@@ -192,13 +193,14 @@ func (m *Machine) remove(bag store.BagKey, span command.Span, haul *command.Outc
 func (m *Machine) CopyMatch(bag store.BagKey, seq uint64, match []byte, page *command.Outcome) {
 	for _, record := range m.notesIn(bag, command.Span{First: seq, End: seq + 1}) {
 		addNote(page, page.Count, record.Value)
+		hideUnlessParked(bag, page)
 	}
 	page.Tuples, page.Count = append(page.Tuples, match...), page.Count+1
 }
 
 // Copy adds a span's tuples, and the notes on them, to page.
 func (m *Machine) Copy(bag store.BagKey, span command.Span, page *command.Outcome) {
-	m.visitNotes(bag, span, page, func(storedNote) {})
+	m.visitNotes(bag, span, page, func(storedNote) { hideUnlessParked(bag, page) })
 	var count int
 	page.Tuples, count = m.store.Read(bag, span.First, span.End, page.Tuples)
 	page.Count += uint64(count)
@@ -206,7 +208,7 @@ func (m *Machine) Copy(bag store.BagKey, span command.Span, page *command.Outcom
 
 // CopyMixed is Copy, but keeps column blocks. It returns how many bytes that has saved.
 func (m *Machine) CopyMixed(bag store.BagKey, span command.Span, page *command.Outcome) (saved int) {
-	m.visitNotes(bag, span, page, func(storedNote) {})
+	m.visitNotes(bag, span, page, func(storedNote) { hideUnlessParked(bag, page) })
 	var count int
 	page.Tuples, count, saved = m.store.ReadMixed(bag, span.First, span.End, page.Tuples)
 	page.Count += uint64(count)

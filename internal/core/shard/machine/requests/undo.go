@@ -122,7 +122,6 @@ func (st *State) restore(space uint64, taken *command.Outcome, kept uint32) (res
 		run.Tuples, run.Count = run.Tuples[:len(run.Tuples)-len(rest)], uint64(index-first)
 		for ; len(notes) > 0 && notes[0].Index < index; notes = notes[1:] {
 			note := notes[0]
-			note.Saved = nil // It went with the take.
 			if st.Version() < wire.Version5 {
 				note = note.WithoutGroup()
 			}
