@@ -320,6 +320,7 @@ func (sv *saving) work(t *world.Task, c *client) {
 	}
 	defer c.forget(heldJob{claim: r.claim})
 	var earlier []wire.Save
+	isLong := s.Chance(0.15) // Such a run outlasts checkpoints and leaders.
 	for range s.Rand.IntN(3) {
 		save := r.advance(t)
 		if !s.paused && !s.stopped && s.Chance(0.05) {
@@ -328,6 +329,9 @@ func (sv *saving) work(t *world.Task, c *client) {
 		}
 		if r.save(t, save).SaveErr(0) == nil {
 			earlier = append(earlier, save)
+		}
+		if isLong {
+			t.Await(s.Between(0, 3*time.Second), func() bool { return s.paused || s.stopped })
 		}
 	}
 	if len(earlier) > 1 { // This stands for a copy that was held up.

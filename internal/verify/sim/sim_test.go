@@ -126,7 +126,7 @@ func TestReplayIsExact(t *testing.T) {
 	for seed := *first; seed < *first+max(*seeds/10, 1); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			for _, run := range []func(uint64, io.Writer) (sim.Report, error){sim.Run, sim.RunLoops, sim.RunWide, sim.RunValues} {
+			for _, run := range []func(uint64, io.Writer) (sim.Report, error){sim.Run, sim.RunLoops, sim.RunWide, sim.RunValues, sim.RunSaves} {
 				once, err := run(seed, nil)
 				again, errAgain := run(seed, io.Discard)
 				require.Equal(t, fmt.Sprint(err), fmt.Sprint(errAgain))

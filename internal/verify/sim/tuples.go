@@ -36,7 +36,7 @@ func decodeAll(batch []byte) (tuples [][]any) {
 var opNames = []string{
 	wire.OpPing: "ping", "space", "out", "in", "inp", "rd", "rdp", "update", "claim", "finish", "release", "fail", "renew",
 	"count", "scan", "wait", "requeue", "admin", "acknowledge", "settle", "top", "move", "held", "undo", "bag", "set bag",
-	"begin put", "put piece", "seal put", "get piece", "values", "delete value", "watch", "announce", "link stage",
+	"begin put", "put piece", "seal put", "get piece", "values", "delete value", "watch", "announce", "link stage", "get state",
 }
 
 func describe(r *wire.Request) string {
