@@ -223,7 +223,7 @@ func TestAChoiceThatArrivesLateUndoesNoLaterOne(t *testing.T) {
 				chosen := other.View()
 				heal()
 				r.Run(6 * time.Second)
-				assert.Equal(t, chosen.Pauses(), late.View().Pauses())
+				assert.Equal(t, chosen.Policy(1).Jobs, late.View().Policy(1).Jobs)
 				assert.Equal(t, chosen.Spaces()[0].MaxBytes, late.View().Spaces()[0].MaxBytes)
 				assert.Equal(t, chosen.Bags(), late.View().Bags())
 			})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/consensus"
+	"github.com/shardline/shardline/internal/core/shard/policy"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -40,6 +41,9 @@ type View struct {
 	bags       map[uint64]spaceBags
 	pauses     map[uint64][]*tuple.Pattern
 	withQuotas []admin.Space
+	// policies has those that are not empty.
+	policies     map[uint64]*policy.Policy
+	withPolicies []uint64
 	// gateways is worked out when the first client comes.
 	gateways func() *gateways
 }
@@ -52,7 +56,6 @@ func NewView(state *catalog.State) *View {
 		byName:         make(map[string]admin.Space, len(state.Spaces)),
 		byID:           make(map[uint64]admin.Space, len(state.Spaces)),
 		bags:           indexBags(state.Bags),
-		pauses:         indexPauses(state.Spaces),
 		gateways:       sync.OnceValue(func() *gateways { return chooseGateways(state.Members) }),
 	}
 	for _, space := range state.Spaces {
@@ -61,6 +64,7 @@ func NewView(state *catalog.State) *View {
 			v.withQuotas = append(v.withQuotas, admin.Space(space))
 		}
 	}
+	v.indexPolicies()
 	return v
 }
 

@@ -8,8 +8,8 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// A gateway checks a cap against what the bag's shards hold, and has the catalog record the intent. The leaders do the rest
-// (leader/caps/cap_intents.go, leader/caps/caps.go). It then only waits, since the owner must know when the earlier cap has ended.
+// A gateway checks a cap against what the bag's shards hold, and has the catalog record the intent. The leaders decide that
+// (leader/caps/cap_intents.go). The gateway then waits for the space's policy to be in force, since the owner must know when the earlier cap has ended.
 
 // askSpan sends a command to each shard of the request's bag.
 func (o *catalogCommand) askSpan(c command.Command, hear func(*command.Answer), refused func(*command.Outcome), done func()) {
@@ -47,7 +47,7 @@ func (o *bagSet) checkCap(next func()) {
 	})
 }
 
-// awaitCap goes on once the intent that the catalog has now, or a later choice, has become the bag's cap on all its shards.
+// awaitCap goes on once the intent that the catalog has now, or a later choice, has become the bag's cap on all shards.
 func (o *bagSet) awaitCap(next func()) {
 	intent := o.Gateway.Cluster.View().Intent(o.Space, o.Signature)
 	var look func()
@@ -60,9 +60,9 @@ func (o *bagSet) awaitCap(next func()) {
 		case o.cap.Keep > 0 && view.Cap(o.Space, o.Signature).Serial < intent.Cap.Serial:
 			o.Later(0, look)
 		case o.cap.Keep > 0 && view.Intent(o.Space, o.Signature).IsRefused:
-			o.spreadCap(func() { o.Fail(errBagOfJobs) }) // which ends the bars
+			o.enforce(o.Space, o.Signature, func() { o.Fail(errBagOfJobs) }) // which ends the bars
 		default:
-			o.spreadCap(next)
+			o.enforce(o.Space, o.Signature, next)
 		}
 	}
 	look()
@@ -81,12 +81,4 @@ func judgeCap(asked admin.Cap, isConfirmed bool, bag *command.Description) error
 			bag.Tuples, asked.Keep, bag.Tuples-uint64(asked.Keep))
 	}
 	return nil
-}
-
-// spreadCap tells the home first, so that a part which joins the span later opens under this cap.
-func (o *bagSet) spreadCap(next func()) {
-	set := &command.SetCap{Bag: bagOf(&o.Request), Cap: command.Cap(o.Gateway.Cluster.View().Cap(o.Space, o.Signature))}
-	o.Call(o.Span.Home(), set, func(*command.Answer) {
-		o.askSpan(set, func(*command.Answer) {}, func(*command.Outcome) { o.Fail(wire.ErrDroppedMeanwhile) }, next)
-	})
 }

@@ -45,8 +45,8 @@ func (o *spaceDrop) endSpace(target admin.Space) {
 				o.Fail(o.inDoubt(err))
 			case emptied && o.Name == admin.DropSpace:
 				o.endSpace(admin.Space{ID: heir, Name: target.Name})
-			case emptied && len(g.Cluster.View().Pauses()[heir]) > 0:
-				o.logPauses(heir, func() { o.Reply(&wire.Reply{Body: reply}) })
+			case emptied && len(g.Cluster.View().Policy(heir).Jobs) > 0:
+				o.enforce(heir, nil, func() { o.Reply(&wire.Reply{Body: reply}) })
 			default:
 				o.Reply(&wire.Reply{Body: reply})
 			}

@@ -71,8 +71,7 @@ func (o *spaceSet) Start() {
 			o.measure(spaces, measure, easingTimeout, done)
 			return
 		}
-		// A silent shard may be cut off, and still take writes. The logged pauses have the catalog's version, which binds later leaders.
-		o.logPauses(spaces[0].ID, func() { o.measure(spaces, measure, 0, done) })
+		o.enforce(spaces[0].ID, nil, func() { o.measure(spaces, measure, 0, done) })
 	})
 }
 

@@ -14,7 +14,7 @@ type Cap struct {
 	Lowest      bool
 }
 
-// SetCap brings a shard a bag's Cap. It is answered once the shard has dropped what that does not keep.
+// SetCap brings a shard a bag's Cap, which from version 6 on a SetPolicy does. It is answered once the shard has dropped what that does not keep.
 type SetCap struct {
 	Bag
 	Cap Cap

@@ -1,33 +1,71 @@
 package command
 
-// GrowthOf returns the space to which a command would bring new tuples or values, or 0. Their size is 0 if it is not known yet.
-// An update is left out, since only its match tells whether it grows.
-func GrowthOf(c Command) (space uint64, bytes int64) {
-	if grows := kinds[c.Kind()].grows; grows != nil {
-		return grows(c)
+// Growth says how the commands of a kind can grow a space, and so how they pass a policy's first gate (leader/gates.go).
+type Growth uint8
+
+const (
+	// Never is for a command that stores nothing new, or only what an earlier one was admitted for.
+	Never Growth = iota
+	// ByTuples is for one that brings tuples of a known size.
+	ByTuples
+	// ByPieces is for one that brings a piece of a large value or a large save.
+	ByPieces
+	// ByMove is for one that brings another space a batch, whose size is known only once it has left.
+	ByMove
+	// ByMatch is for updates, of which only the match tells whether they grow.
+	ByMatch
+	// ByEnding is for the end of claims. Its results are never refused, but the saves that come with it may be.
+	ByEnding
+)
+
+// Growth returns the kind's entry in the table.
+func (k Kind) Growth() Growth { return kinds[k].grows }
+
+// SizeOf returns the space to which a command brings tuples, pieces or a move, and their size if that is known. The
+// space is 0 for any other command, and for a value that is a job's result.
+func SizeOf(c Command) (space uint64, bytes int64) {
+	if size := kinds[c.Kind()].size; size != nil {
+		return size(c)
 	}
 	return 0, 0
 }
 
-// NeedsSettings reports whether every command of the kind must wait until its leader knows its space's settings.
-func (k Kind) NeedsSettings() bool { return kinds[k].needsSettings }
+// StartsJobs reports whether a command asks for a job, and so must pass a policy's second gate.
+func StartsJobs(c Command) bool {
+	starts := kinds[c.Kind()].startsJobs
+	return starts != nil && starts(c)
+}
 
-func growthOfOut(c Command) (space uint64, bytes int64) {
+func always(Command) bool { return true }
+
+func takeClaims(c Command) bool { return c.(*Take).Lease != nil }
+
+func settleClaims(c Command) bool {
+	requests := c.(*Settle).Requests
+	for i := range requests {
+		if requests[i].Max > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func sizeOfOut(c Command) (space uint64, bytes int64) {
 	out := c.(*Out)
 	return out.Space, int64(out.Parcel.RowBytes())
 }
 
-func growthOfShip(c Command) (space uint64, bytes int64) { return c.(*Ship).Move.Space, 0 }
+func sizeOfShip(c Command) (space uint64, bytes int64) { return c.(*Ship).Move.Space, 0 }
 
-// growthOfPut leaves out the values that a job puts, but not its saved states.
-func growthOfPut(c Command) (space uint64, bytes int64) {
+// sizeOfPut leaves out the values that a job puts, but not its saved states.
+func sizeOfPut(c Command) (space uint64, bytes int64) {
 	if put := c.(*BeginPut); put.Claim == nil || IsStateSpace(put.Space) {
 		return OwnSpace(put.Space), int64(len(put.Data))
 	}
 	return 0, 0
 }
 
-func growthOfPiece(c Command) (space uint64, bytes int64) {
+func sizeOfPiece(c Command) (space uint64, bytes int64) {
 	if piece := c.(*PutPiece); !piece.ForJob {
 		return OwnSpace(piece.Space), int64(len(piece.Data))
 	}

@@ -128,6 +128,8 @@ const (
 	KindBreak          Kind = 137
 	KindFindStragglers Kind = 200
 
+	KindSetPolicy Kind = 148
+
 	KindCheckPieces Kind = 108
 	KindCheckValues Kind = 109
 
@@ -152,13 +154,14 @@ var kinds = [Kinds]struct {
 	// cost is nil for the calls that keep leases, reservations, probes and outboxes going, which their senders bound.
 	// So it is for counts, tops and pages, which have waited at their gateway and should not wait again for each shard.
 	cost func(c Command, bytes int) Cost
-	// grows is explained at GrowthOf, and needsSettings at NeedsSettings.
-	grows         func(Command) (space uint64, bytes int64)
-	needsSettings bool
+	// These three say which of a policy's gates a command must pass. See growth.go.
+	grows      Growth
+	size       func(Command) (space uint64, bytes int64)
+	startsJobs func(Command) bool
 }{
-	KindOut:         {empty: empty[Out], since: wire.Version1, cost: costOfWrite, grows: growthOfOut, needsSettings: true},
-	KindTake:        {empty: empty[Take], since: wire.Version1, cost: costOfTake},
-	KindUpdate:      {empty: empty[Update], since: wire.Version1, cost: sized(Cost{Class: Plain, MayPark: true}), needsSettings: true},
+	KindOut:         {empty: empty[Out], since: wire.Version1, cost: costOfWrite, grows: ByTuples, size: sizeOfOut},
+	KindTake:        {empty: empty[Take], since: wire.Version1, cost: costOfTake, startsJobs: takeClaims},
+	KindUpdate:      {empty: empty[Update], since: wire.Version1, cost: sized(Cost{Class: Plain, MayPark: true}), grows: ByMatch},
 	KindRenew:       {empty: empty[Renew], since: wire.Version1, cost: sized(Cost{Class: Ending, MayPark: true})}, // Its lease is running.
 	KindClose:       {empty: empty[Close], since: wire.Version1, cost: sized(Cost{Class: Ending, OutlivesCaller: true})},
 	KindAdvance:     {empty: empty[Advance], since: wire.Version1, cost: sized(Cost{Class: Ending})}, // Its take's reservation would run out.
@@ -172,7 +175,7 @@ var kinds = [Kinds]struct {
 	KindAcknowledge: {empty: empty[Acknowledge], since: wire.Version1, cost: sized(Cost{Class: Ending, OutlivesCaller: true})},
 	KindIndex:       {empty: empty[Index], since: wire.Version1},
 	KindVersion:     {empty: empty[Version], since: wire.Version1},
-	KindSettle:      {empty: func() Command { return newSettle() }, since: wire.Version1, cost: costOfSettle},
+	KindSettle:      {empty: func() Command { return newSettle() }, since: wire.Version1, cost: costOfSettle, grows: ByEnding, startsJobs: settleClaims},
 	KindElapse:      {empty: empty[Elapse], since: wire.Version2},
 	KindSpill:       {empty: empty[Spill], since: wire.Version2},
 	KindPromote:     {empty: empty[Promote], since: wire.Version2},
@@ -187,8 +190,8 @@ var kinds = [Kinds]struct {
 	KindClosePart:   {empty: empty[ClosePart], since: wire.Version4},
 	KindUnlist:      {empty: empty[Unlist], since: wire.Version4},
 	KindRespan:      {empty: empty[Respan], since: wire.Version4},
-	KindResolve:     {empty: empty[Resolve], since: wire.Version4},
-	KindTry:         {empty: empty[Try], since: wire.Version4, needsSettings: true},
+	KindResolve:     {empty: empty[Resolve], since: wire.Version4, grows: ByMatch},
+	KindTry:         {empty: empty[Try], since: wire.Version4, grows: ByMatch},
 	KindTried:       {empty: empty[Tried], since: wire.Version4},
 	KindArrived:     {empty: empty[Arrived], since: wire.Version5},
 	KindConvert:     {empty: empty[Convert], since: wire.Version5},
@@ -232,7 +235,7 @@ var kinds = [Kinds]struct {
 	KindFindNotes:   {empty: empty[FindNotes], since: wire.Version5},
 	KindStarved:     {empty: empty[Starved], since: wire.Version4},
 	KindSupply:      {empty: empty[Supply], since: wire.Version4},
-	KindShip:        {empty: empty[Ship], since: wire.Version3, cost: costOfShip, grows: growthOfShip},
+	KindShip:        {empty: empty[Ship], since: wire.Version3, cost: costOfShip, grows: ByMove, size: sizeOfShip},
 	KindArrivals:    {empty: empty[Arrivals], since: wire.Version3},
 	KindTurn:        {empty: empty[Turn], since: wire.Version3},
 	KindRequeue:     {empty: empty[Requeue], since: wire.Version3, cost: sized(Cost{Class: Bulk, MayPark: true})},
@@ -259,12 +262,14 @@ var kinds = [Kinds]struct {
 	KindAskStage:     {empty: empty[AskStage], since: wire.Version6},
 	KindFindOpenJobs: {empty: empty[FindOpenJobs], since: wire.Version6},
 
-	KindClaimCopy:      {empty: empty[ClaimCopy], since: wire.Version6, cost: sized(Cost{Class: Plain})},
+	KindClaimCopy:      {empty: empty[ClaimCopy], since: wire.Version6, cost: sized(Cost{Class: Plain}), startsJobs: always},
 	KindBreak:          {empty: empty[Break], since: wire.Version6},
 	KindFindStragglers: {empty: empty[FindStragglers], since: wire.Version6},
 
-	KindBeginPut:    {empty: empty[BeginPut], since: wire.Version4, cost: costOfWrite, grows: growthOfPut, needsSettings: true},
-	KindPutPiece:    {empty: empty[PutPiece], since: wire.Version4, cost: sized(Cost{Class: Bulk}), grows: growthOfPiece, needsSettings: true},
+	KindSetPolicy: {empty: empty[SetPolicy], since: wire.Version6},
+
+	KindBeginPut:    {empty: empty[BeginPut], since: wire.Version4, cost: costOfWrite, grows: ByPieces, size: sizeOfPut},
+	KindPutPiece:    {empty: empty[PutPiece], since: wire.Version4, cost: sized(Cost{Class: Bulk}), grows: ByPieces, size: sizeOfPiece},
 	KindSealPut:     {empty: empty[SealPut], since: wire.Version4, cost: sized(Cost{Class: Ending})},
 	KindDeleteValue: {empty: empty[DeleteValue], since: wire.Version4, cost: sized(Cost{Class: Ending})},
 	KindDropPieces:  {empty: empty[DropPieces], since: wire.Version4},
@@ -279,7 +284,7 @@ var kinds = [Kinds]struct {
 	KindCheckPieces: {empty: empty[CheckPieces], since: wire.Version5},
 	KindCheckValues: {empty: empty[CheckValues], since: wire.Version5},
 	KindGetState:    {empty: empty[GetState], since: wire.Version6},
-	KindReserveJob:  {empty: empty[ReserveJob], since: wire.Version4, needsSettings: true},
+	KindReserveJob:  {empty: empty[ReserveJob], since: wire.Version4, startsJobs: always},
 }
 
 func empty[T any, C interface {

@@ -7,60 +7,6 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Pause) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendUint64(o, z.Space)
-	o = msgp.AppendUint64(o, z.Cluster)
-	o = msgp.AppendUint64(o, z.Catalog)
-	o = msgp.AppendString(o, z.Patterns)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Pause) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Space")
-		return
-	}
-	z.Cluster, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cluster")
-		return
-	}
-	z.Catalog, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Catalog")
-		return
-	}
-	z.Patterns, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Patterns")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Pause) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Patterns)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *ReserveJob) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2

@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/leader/leases"
 	"github.com/shardline/shardline/internal/core/shard/leader/match"
 	"github.com/shardline/shardline/internal/core/shard/leader/outbox"
+	"github.com/shardline/shardline/internal/core/shard/leader/policies"
 	"github.com/shardline/shardline/internal/core/shard/leader/records"
 	"github.com/shardline/shardline/internal/core/shard/leader/rounds"
 	"github.com/shardline/shardline/internal/core/shard/leader/values"
@@ -39,7 +40,7 @@ func (l *leader) wire() {
 	l.features = []feature{
 		{tick: l.followClusterVersion},
 		{tick: l.wide.FollowRecovery},
-		{start: l.startSettings, tick: l.tickSettings},
+		{start: l.policies.Start, tick: l.tickPolicies},
 		{tick: l.match.Tick},
 		{tick: l.groups.RecountGroups},
 		{flush: l.match.Flush, tick: l.match.TickShipments},
@@ -105,6 +106,7 @@ func (l *leader) connect() {
 		FollowShipments: l.match.FollowShipments,
 		NoteLongStall:   l.records.NoteLongStall,
 	})
+	l.policies = policies.New(term, policies.Needs{Changed: l.policyChanged, Followed: l.catalogFollowed, AnswerOnceTrimmed: l.caps.AnswerOnceTrimmed})
 	l.records = records.New(term, records.Needs{KeepBlockedTakers: l.match.KeepBlockedTakers, SpillParts: l.spillParts, StartStamp: h.startStamp})
 	l.rounds = rounds.New(term, rounds.Needs{
 		ProposeEffects: func(c *kernel.Call) { l.match.ProposeEffects(&callOf(c).matching) },
@@ -141,6 +143,7 @@ func installFeatures() {
 	install(leases.Handlers, func(l *leader) *leases.Leader { return &l.leases })
 	installRows(match.Handlers, func(l *leader, c *call) (*match.Leader, *match.Call) { return &l.match, &c.matching })
 	install(outbox.Handlers, func(l *leader) *outbox.Leader { return &l.outbox })
+	install(policies.Handlers, func(l *leader) *policies.Leader { return &l.policies })
 	install(records.Handlers, func(l *leader) *records.Leader { return &l.records })
 	install(rounds.Handlers, func(l *leader) *rounds.Leader { return &l.rounds })
 	install(values.Handlers, func(l *leader) *values.Leader { return &l.values })

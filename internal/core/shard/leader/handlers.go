@@ -110,7 +110,7 @@ func init() {
 		command.KindFindOpenJobs: {serve: l.confirm, confirmed: l.findOpenJobs},
 
 		// Upkeep
-		command.KindDrop: {serve: l.propose, applied: l.dropApplied},
+		command.KindDrop: {serve: typed(l.serveDrop), applied: l.dropApplied},
 	}
 	installFeatures()
 }

@@ -97,12 +97,12 @@ func (l *leader) ownSize(q *quota) int64 {
 	return l.machine.SizeOf(q.space).Bytes + q.logged + q.postedBytes
 }
 
-// growth is command.GrowthOf, but for the writes that no quota holds back.
+// growth is command.SizeOf, but for the writes that no quota holds back.
 func (c *call) growth() (space uint64, bytes int64) {
 	if out, ok := c.Command.(*command.Out); ok && isExemptFromQuota(out) {
 		return 0, 0
 	}
-	return command.GrowthOf(c.Command)
+	return command.SizeOf(c.Command)
 }
 
 // isExemptFromQuota reports whether an Out is a record of a load that has begun.

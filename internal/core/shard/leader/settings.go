@@ -4,37 +4,49 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/policy"
 	"github.com/shardline/shardline/internal/core/topology"
 )
 
-// A leader serves a space only with its quota, caps and pauses. An emptied space has those from its start, under an ID
-// that a caller may learn before this node does. So a call that depends on them waits until this node knows the ID.
-// A new leader's catalog may also lack a confirmed quota, so such calls wait for the version that the shard has logged for their space.
-
-type settings struct {
-	// view is the catalog that has been followed.
-	view *topology.View
-	// needed has the logged versions that were ahead of this node's catalog when it began to lead, by space.
-	needed map[uint64]uint64
-	// early are the calls that wait for a later one, or for the size of a space with a quota, in order of arrival.
-	early []*call
+// policyChanged hands each part of a policy to its gate. The caps are left to the replicas.
+func (l *leader) policyChanged(before, now *policy.Policy) {
+	if !slices.Equal(before.Jobs, now.Jobs) {
+		l.match.FollowJobRules(now.Space, now.Jobs)
+	}
 }
 
-func (l *leader) followSettings() {
-	s, view := &l.settings, l.term.Links.View()
-	if view == s.view {
-		return
-	}
-	s.view = view
-	l.caps.FollowCaps(view)
-	l.match.FollowPauses()
+func (l *leader) catalogFollowed(view *topology.View) {
+	l.caps.FollowIntents(view)
 	l.followQuotas()
 	l.serveEarlyCalls()
 }
 
+// lacksPolicyFor reports whether a call must pass a gate of a policy that this leader does not know yet.
+func (l *leader) lacksPolicyFor(c *call) bool {
+	switch c.Kind.Growth() {
+	case command.Never:
+		return command.StartsJobs(c.Command) && l.lacks(c.Space)
+	case command.ByMove:
+		target, _ := command.SizeOf(c.Command)
+		return l.lacks(target)
+	default:
+		return l.lacks(command.OwnSpace(c.Space))
+	}
+}
+
+func (l *leader) lacks(space uint64) bool {
+	return l.policies.Lacks(space) || l.policies.IsAhead(space)
+}
+
+// serveLater keeps a call until this leader has heard more.
+func (l *leader) serveLater(c *call) {
+	c.allowWithdrawal()
+	l.early = append(l.early, c)
+}
+
 func (l *leader) serveEarlyCalls() {
-	early := l.settings.early
-	l.settings.early = nil
+	early := l.early
+	l.early = nil
 	for _, c := range early {
 		if !c.EndsIfWithdrawn() {
 			l.serveCall(c)
@@ -42,42 +54,9 @@ func (l *leader) serveEarlyCalls() {
 	}
 }
 
-func (l *leader) inheritSettings() {
-	l.settings.needed = map[uint64]uint64{}
-	for _, pause := range l.machine.Pauses() {
-		if view := l.term.Links.View(); view != nil && pause.Cluster == view.ClusterID && pause.Catalog > view.Version {
-			l.settings.needed[pause.Space] = pause.Catalog
-		}
-	}
-}
-
-func (s *settings) areOldFor(space uint64) bool {
-	return s.view.Precedes(space) || len(s.needed) > 0 && s.view.Version < s.needed[space]
-}
-
-func (l *leader) lacksSettingsFor(c *call) bool {
-	s := &l.settings
-	switch {
-	case c.Kind.NeedsSettings():
-		return s.areOldFor(command.OwnSpace(c.Space))
-	case c.Kind == command.KindDrop:
-		return l.host.AllowsDrop != nil && !l.host.AllowsDrop(c.Command.(*command.Drop).Space)
-	case c.Kind == command.KindShip:
-		target, _ := c.growth()
-		return s.areOldFor(target)
-	default:
-		return c.Lease != nil && s.areOldFor(c.Space)
-	}
-}
-
-func (l *leader) awaitSettings(c *call) {
-	c.allowWithdrawal()
-	l.settings.early = append(l.settings.early, c)
-}
-
-func (l *leader) tickSettings() {
-	l.followSettings()
-	l.settings.early = slices.DeleteFunc(l.settings.early, (*call).EndsIfWithdrawn)
+func (l *leader) tickPolicies() {
+	l.policies.Follow()
+	l.early = slices.DeleteFunc(l.early, (*call).EndsIfWithdrawn)
 }
 
 // allowWithdrawal is for a call that waits before it is served. Only one that may go on to wait for a match needs that.
@@ -85,10 +64,4 @@ func (c *call) allowWithdrawal() {
 	if c.Kind == command.KindUpdate && !c.holdsRoomOnly || c.Kind == command.KindShip || c.Kind == command.KindTake || c.Kind == command.KindReserveJob {
 		c.Ticket.Await(c)
 	}
-}
-
-func (l *leader) startSettings() {
-	l.followQuotas()
-	l.inheritSettings()
-	l.match.InheritPauses()
 }

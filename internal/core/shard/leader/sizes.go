@@ -17,7 +17,7 @@ func (l *leader) sizes() (sizes command.Sizes) {
 }
 
 func (l *leader) answerMeasure(c *call, asked *command.Measure) {
-	l.followSettings()
+	l.policies.Follow()
 	if all := &l.quotas; asked.Catalog > 0 && (all.view.Version < asked.Catalog || len(all.bySpace) > 0 && all.bookedFor < asked.Catalog) {
 		c.Answer(command.Outcome{Status: command.Missed})
 		return

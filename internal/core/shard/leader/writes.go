@@ -46,6 +46,15 @@ func (l *leader) shareIndex(bag store.BagKey, fields uint64) {
 	l.proposeOwn(&command.Index{Space: bag.Space(), Area: bag.Area().At(bag.Priority()), Signature: bag.Signature(), Fields: fields})
 }
 
+// serveDrop waits until this node's catalog allows the drop.
+func (l *leader) serveDrop(c *call, asked *command.Drop) {
+	if l.host.AllowsDrop != nil && !l.host.AllowsDrop(asked.Space) {
+		l.serveLater(c)
+	} else {
+		l.propose(c)
+	}
+}
+
 func (l *leader) dropApplied(c *call, r result) {
 	l.match.RefuseWaiters(c.Space)
 	l.walks.WakeFollowings()

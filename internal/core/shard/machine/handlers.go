@@ -49,7 +49,6 @@ func init() {
 		command.KindDrop:      plain(func(m m, c *command.Drop) { m.drop(c.Space) }),
 		command.KindIndex:     plain(func(m m, c *command.Index) { m.store.WantIndex(m.Bag(c.Space, c.Area, c.Signature), c.Fields) }),
 		command.KindVersion:   plain(m.reachVersion),
-		command.KindPause:     plain(m.pause),
 		command.KindCountOn:   plain(func(m m, c *command.CountOn) { m.store.CountOn(c.Space, int(c.Bytes)) }),
 		command.KindBooking:   plain(m.book),
 		command.KindRenumber:  plain(func(m m, c *command.Renumber) { m.Outboxes.Renumber(c) }),
@@ -71,6 +70,8 @@ func init() {
 		command.KindRespan:    plain(func(m m, c *command.Respan) { m.Spans.Respan(c) }),
 		command.KindRedirect:  answered(func(m m, c *command.Redirect, d *command.Decision) command.Outcome { return m.Requests.Redirect(c, d) }),
 
+		command.KindSetPolicy: plain(func(m m, c *command.SetPolicy) { m.Policies.Set(&c.Policy) }),
+		command.KindPause:     plain(func(m m, c *command.Pause) { m.Policies.Pause(c) }),
 		command.KindSetCap:    plain(func(m m, c *command.SetCap) { m.Caps.Set(c) }),
 		command.KindBarClaims: answered(func(m m, c *command.BarClaims, d *command.Decision) command.Outcome { return m.Caps.BarClaims(c, d) }),
 		command.KindTrim:      plain(func(m m, c *command.Trim) { m.Caps.Trim(c) }),

@@ -16,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/machine/groups"
 	"github.com/shardline/shardline/internal/core/shard/machine/moves"
 	"github.com/shardline/shardline/internal/core/shard/machine/outbox"
+	"github.com/shardline/shardline/internal/core/shard/machine/policies"
 	"github.com/shardline/shardline/internal/core/shard/machine/previews"
 	"github.com/shardline/shardline/internal/core/shard/machine/probes"
 	"github.com/shardline/shardline/internal/core/shard/machine/replacements"
@@ -65,6 +66,7 @@ type Machine struct {
 	Groups       groups.State
 	Moves        moves.State
 	Outboxes     outbox.State
+	Policies     policies.State
 	Previews     previews.State
 	Probes       probes.State
 	Requests     requests.State
@@ -318,7 +320,7 @@ func (m *Machine) drop(space uint64) {
 	m.Requests.DropSpace(space)
 	m.Tallies.DropSpace(space)
 	m.stages.DropSpace(space)
-	delete(m.ledger.pauses, space)
+	m.Policies.DropSpace(space)
 	m.Groups.DropSpace(space)
 	m.dropNotes(space)
 	m.DropPriorities(space)

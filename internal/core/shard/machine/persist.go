@@ -39,8 +39,6 @@ type ledger struct {
 	noted base.Buckets
 	// untried counts those whose note only names a group.
 	untried base.Buckets
-	// pauses are by space.
-	pauses map[uint64]command.Pause
 	// bookings are by shard.
 	bookings map[uint32]command.Booking
 	// valuesMended is the last Base of a MendValues.
@@ -63,7 +61,7 @@ func (m *Machine) Save() {
 	if m.Version() >= wire.Version3 {
 		record.Clock = m.ledger.clock
 	}
-	record.Usage, record.Pauses = m.usageRecords(), m.Pauses()
+	record.Usage = m.usageRecords()
 	record.Bookings = m.Bookings()
 	record.ClaimUsages = m.claimUsages()
 	m.saveFeatures(&record)
@@ -93,6 +91,7 @@ func (m *Machine) saveFeatures(r *ledgerRecord) {
 	r.Spans, r.Parts, r.Respanned = m.Spans.Save()
 	c := m.Caps.Save()
 	r.Capped, r.Discarded, r.JobBags, r.Bars = c.Capped, c.Discarded, c.JobBags, c.Bars
+	r.Policies, r.Pauses = m.Policies.Save()
 	r.Announced, r.Expected, r.Moves = m.Moves.Save()
 	r.Delays, r.Time = m.Delays.Save()
 	r.Replacers = m.Replacements.Save()
@@ -110,6 +109,7 @@ func (m *Machine) loadFeatures(r *ledgerRecord) {
 	m.Tallies.Load(r.Finished, r.Removed, r.Untallied)
 	m.Spans.Load(r.Spans, r.Parts, r.Respanned)
 	m.Caps.Load(caps.Saved{Capped: r.Capped, Discarded: r.Discarded, JobBags: r.JobBags, Bars: r.Bars})
+	m.Policies.Load(r.Policies, r.Pauses)
 	m.Moves.Load(r.Announced, r.Expected, r.Moves)
 	m.Delays.Load(r.Delays, r.Time)
 	m.Replacements.Load(r.Replacers)
@@ -175,7 +175,6 @@ func (m *Machine) loadLedger(record ledgerRecord) {
 	m.UsedPriorities.Load(record.Priorities, m.store, prioritiesPrefix)
 	m.ledger.untried.Load(nil, m.store, untriedPrefix)
 	m.loadUsage(record.Usage)
-	m.loadPauses(record.Pauses)
 	m.loadBookings(record.Bookings)
 	m.loadFeatures(&record)
 }

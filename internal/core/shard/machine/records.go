@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/machine/returned"
 	"github.com/shardline/shardline/internal/core/shard/machine/spans"
 	"github.com/shardline/shardline/internal/core/shard/machine/updates"
+	"github.com/shardline/shardline/internal/core/shard/policy"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -120,6 +121,8 @@ type ledgerRecord struct {
 	// Count and Tenures are empty before version 4.
 	Moves   []base.SpaceCounter `msg:"rk,omitempty"`
 	Tenures []command.Instant   `msg:"tn,omitempty"`
+	// Policies takes the place of Pauses from version 6 on.
+	Policies []policy.Policy `msg:"po,omitempty"`
 	// Usage and Pauses are empty before version 4.
 	Pauses []command.Pause `msg:"ps,omitempty"`
 	Usage  []usageRecord   `msg:"us,omitempty"`

@@ -16,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/machine/returned"
 	"github.com/shardline/shardline/internal/core/shard/machine/spans"
 	"github.com/shardline/shardline/internal/core/shard/machine/updates"
+	"github.com/shardline/shardline/internal/core/shard/policy"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -361,8 +362,8 @@ func (z *endedRecords) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(46)
-	var zb0001Mask uint64 /* 46 bits */
+	zb0001Len := uint32(47)
+	var zb0001Mask uint64 /* 47 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -496,33 +497,37 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Pauses == nil {
+	if z.Policies == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Usage == nil {
+	if z.Pauses == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Bookings == nil {
+	if z.Usage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.JobBags == nil {
+	if z.Bookings == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Bars == nil {
+	if z.JobBags == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.ClaimUsages == nil {
+	if z.Bars == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.Kept == nil {
+	if z.ClaimUsages == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
+	}
+	if z.Kept == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -923,78 +928,90 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
-			// string "ps"
-			o = append(o, 0xa2, 0x70, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Pauses)))
-			for za0031 := range z.Pauses {
-				o, err = z.Pauses[za0031].MarshalMsg(o)
+			// string "po"
+			o = append(o, 0xa2, 0x70, 0x6f)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Policies)))
+			for za0031 := range z.Policies {
+				o, err = z.Policies[za0031].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Pauses", za0031)
+					err = msgp.WrapError(err, "Policies", za0031)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
-			// string "us"
-			o = append(o, 0xa2, 0x75, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
-			for za0032 := range z.Usage {
-				o, err = z.Usage[za0032].MarshalMsg(o)
+			// string "ps"
+			o = append(o, 0xa2, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Pauses)))
+			for za0032 := range z.Pauses {
+				o, err = z.Pauses[za0032].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0032)
+					err = msgp.WrapError(err, "Pauses", za0032)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
-			// string "bk"
-			o = append(o, 0xa2, 0x62, 0x6b)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Bookings)))
-			for za0033 := range z.Bookings {
-				o, err = z.Bookings[za0033].MarshalMsg(o)
+			// string "us"
+			o = append(o, 0xa2, 0x75, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
+			for za0033 := range z.Usage {
+				o, err = z.Usage[za0033].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Bookings", za0033)
+					err = msgp.WrapError(err, "Usage", za0033)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
-			// string "jb"
-			o = append(o, 0xa2, 0x6a, 0x62)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.JobBags)))
-			for za0034 := range z.JobBags {
-				o, err = z.JobBags[za0034].MarshalMsg(o)
+			// string "bk"
+			o = append(o, 0xa2, 0x62, 0x6b)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Bookings)))
+			for za0034 := range z.Bookings {
+				o, err = z.Bookings[za0034].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "JobBags", za0034)
+					err = msgp.WrapError(err, "Bookings", za0034)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
-			// string "bc"
-			o = append(o, 0xa2, 0x62, 0x63)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Bars)))
-			for za0035 := range z.Bars {
-				o, err = z.Bars[za0035].MarshalMsg(o)
+			// string "jb"
+			o = append(o, 0xa2, 0x6a, 0x62)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.JobBags)))
+			for za0035 := range z.JobBags {
+				o, err = z.JobBags[za0035].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Bars", za0035)
+					err = msgp.WrapError(err, "JobBags", za0035)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+			// string "bc"
+			o = append(o, 0xa2, 0x62, 0x63)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Bars)))
+			for za0036 := range z.Bars {
+				o, err = z.Bars[za0036].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Bars", za0036)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "cu"
 			o = append(o, 0xa2, 0x63, 0x75)
 			o = msgp.AppendBytes(o, z.ClaimUsages)
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "ka"
 			o = append(o, 0xa2, 0x6b, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Kept)))
-			for za0036 := range z.Kept {
-				o, err = z.Kept[za0036].MarshalMsg(o)
+			for za0037 := range z.Kept {
+				o, err = z.Kept[za0037].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Kept", za0036)
+					err = msgp.WrapError(err, "Kept", za0037)
 					return
 				}
 			}
@@ -1667,98 +1684,117 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "ps":
+		case "po":
 			var zb0032 uint32
 			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Policies")
+				return
+			}
+			if cap(z.Policies) >= int(zb0032) {
+				z.Policies = (z.Policies)[:zb0032]
+			} else {
+				z.Policies = make([]policy.Policy, zb0032)
+			}
+			for za0031 := range z.Policies {
+				bts, err = z.Policies[za0031].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Policies", za0031)
+					return
+				}
+			}
+		case "ps":
+			var zb0033 uint32
+			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pauses")
 				return
 			}
-			if cap(z.Pauses) >= int(zb0032) {
-				z.Pauses = (z.Pauses)[:zb0032]
+			if cap(z.Pauses) >= int(zb0033) {
+				z.Pauses = (z.Pauses)[:zb0033]
 			} else {
-				z.Pauses = make([]command.Pause, zb0032)
+				z.Pauses = make([]command.Pause, zb0033)
 			}
-			for za0031 := range z.Pauses {
-				bts, err = z.Pauses[za0031].UnmarshalMsg(bts)
+			for za0032 := range z.Pauses {
+				bts, err = z.Pauses[za0032].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pauses", za0031)
+					err = msgp.WrapError(err, "Pauses", za0032)
 					return
 				}
 			}
 		case "us":
-			var zb0033 uint32
-			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0034 uint32
+			zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Usage")
 				return
 			}
-			if cap(z.Usage) >= int(zb0033) {
-				z.Usage = (z.Usage)[:zb0033]
+			if cap(z.Usage) >= int(zb0034) {
+				z.Usage = (z.Usage)[:zb0034]
 			} else {
-				z.Usage = make([]usageRecord, zb0033)
+				z.Usage = make([]usageRecord, zb0034)
 			}
-			for za0032 := range z.Usage {
-				bts, err = z.Usage[za0032].UnmarshalMsg(bts)
+			for za0033 := range z.Usage {
+				bts, err = z.Usage[za0033].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0032)
+					err = msgp.WrapError(err, "Usage", za0033)
 					return
 				}
 			}
 		case "bk":
-			var zb0034 uint32
-			zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0035 uint32
+			zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Bookings")
 				return
 			}
-			if cap(z.Bookings) >= int(zb0034) {
-				z.Bookings = (z.Bookings)[:zb0034]
+			if cap(z.Bookings) >= int(zb0035) {
+				z.Bookings = (z.Bookings)[:zb0035]
 			} else {
-				z.Bookings = make([]command.Booking, zb0034)
+				z.Bookings = make([]command.Booking, zb0035)
 			}
-			for za0033 := range z.Bookings {
-				bts, err = z.Bookings[za0033].UnmarshalMsg(bts)
+			for za0034 := range z.Bookings {
+				bts, err = z.Bookings[za0034].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Bookings", za0033)
+					err = msgp.WrapError(err, "Bookings", za0034)
 					return
 				}
 			}
 		case "jb":
-			var zb0035 uint32
-			zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0036 uint32
+			zb0036, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "JobBags")
 				return
 			}
-			if cap(z.JobBags) >= int(zb0035) {
-				z.JobBags = (z.JobBags)[:zb0035]
+			if cap(z.JobBags) >= int(zb0036) {
+				z.JobBags = (z.JobBags)[:zb0036]
 			} else {
-				z.JobBags = make([]caps.JobBagsRecord, zb0035)
+				z.JobBags = make([]caps.JobBagsRecord, zb0036)
 			}
-			for za0034 := range z.JobBags {
-				bts, err = z.JobBags[za0034].UnmarshalMsg(bts)
+			for za0035 := range z.JobBags {
+				bts, err = z.JobBags[za0035].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "JobBags", za0034)
+					err = msgp.WrapError(err, "JobBags", za0035)
 					return
 				}
 			}
 		case "bc":
-			var zb0036 uint32
-			zb0036, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0037 uint32
+			zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Bars")
 				return
 			}
-			if cap(z.Bars) >= int(zb0036) {
-				z.Bars = (z.Bars)[:zb0036]
+			if cap(z.Bars) >= int(zb0037) {
+				z.Bars = (z.Bars)[:zb0037]
 			} else {
-				z.Bars = make([]caps.BarRecord, zb0036)
+				z.Bars = make([]caps.BarRecord, zb0037)
 			}
-			for za0035 := range z.Bars {
-				bts, err = z.Bars[za0035].UnmarshalMsg(bts)
+			for za0036 := range z.Bars {
+				bts, err = z.Bars[za0036].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Bars", za0035)
+					err = msgp.WrapError(err, "Bars", za0036)
 					return
 				}
 			}
@@ -1769,21 +1805,21 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "ka":
-			var zb0037 uint32
-			zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0038 uint32
+			zb0038, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Kept")
 				return
 			}
-			if cap(z.Kept) >= int(zb0037) {
-				z.Kept = (z.Kept)[:zb0037]
+			if cap(z.Kept) >= int(zb0038) {
+				z.Kept = (z.Kept)[:zb0038]
 			} else {
-				z.Kept = make([]base.SpaceCounter, zb0037)
+				z.Kept = make([]base.SpaceCounter, zb0038)
 			}
-			for za0036 := range z.Kept {
-				bts, err = z.Kept[za0036].UnmarshalMsg(bts)
+			for za0037 := range z.Kept {
+				bts, err = z.Kept[za0037].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Kept", za0036)
+					err = msgp.WrapError(err, "Kept", za0037)
 					return
 				}
 			}
@@ -1922,28 +1958,32 @@ func (z *ledgerRecord) Msgsize() (s int) {
 		s += z.Tenures[za0030].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0031 := range z.Pauses {
-		s += z.Pauses[za0031].Msgsize()
+	for za0031 := range z.Policies {
+		s += z.Policies[za0031].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0032 := range z.Usage {
-		s += z.Usage[za0032].Msgsize()
+	for za0032 := range z.Pauses {
+		s += z.Pauses[za0032].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0033 := range z.Bookings {
-		s += z.Bookings[za0033].Msgsize()
+	for za0033 := range z.Usage {
+		s += z.Usage[za0033].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0034 := range z.JobBags {
-		s += z.JobBags[za0034].Msgsize()
+	for za0034 := range z.Bookings {
+		s += z.Bookings[za0034].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0035 := range z.Bars {
-		s += z.Bars[za0035].Msgsize()
+	for za0035 := range z.JobBags {
+		s += z.JobBags[za0035].Msgsize()
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0036 := range z.Bars {
+		s += z.Bars[za0036].Msgsize()
 	}
 	s += 3 + msgp.BytesPrefixSize + len(z.ClaimUsages) + 3 + msgp.ArrayHeaderSize
-	for za0036 := range z.Kept {
-		s += z.Kept[za0036].Msgsize()
+	for za0037 := range z.Kept {
+		s += z.Kept[za0037].Msgsize()
 	}
 	return
 }

@@ -14,6 +14,7 @@ func (m *Machine) wire() {
 	m.Groups.Wire(&m.Common, kernel{m}, &m.Delays, &m.Outboxes)
 	m.Moves.Wire(&m.Common, kernel{m}, &m.Groups, &m.Outboxes, &m.Spans, &m.Tallies)
 	m.Outboxes.Wire(&m.Common, kernel{m}, &m.Groups)
+	m.Policies.Wire(&m.Common, &m.Caps)
 	m.Previews.Wire(&m.Common)
 	m.Probes.Wire(&m.Common)
 	m.Replacements.Wire(&m.Common)

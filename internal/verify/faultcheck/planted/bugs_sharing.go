@@ -15,7 +15,7 @@ var sharingBugs = []Bug{
 	},
 	{
 		Name:  "pause-is-answered-before-the-shards-have-it",
-		edits: []edit{{"internal/core/gateway/manage/pause.go", "o.logPauses(space.ID, func() { o.ReplyJSON(space) })", "o.ReplyJSON(space)"}},
+		edits: []edit{{"internal/core/gateway/manage/policies.go", "o.enforce(space.ID, nil, func() { o.ReplyJSON(space) })", "o.ReplyJSON(space)"}},
 		test:  pauseSimulation,
 	},
 	{
@@ -25,7 +25,7 @@ var sharingBugs = []Bug{
 	},
 	{
 		Name:  "new-leader-forgets-a-pause",
-		edits: []edit{{leaderDir + "match/paused_bags.go", "l.paused.adopt(pause)", "_ = pause"}},
+		edits: []edit{{leaderDir + "policies/policies.go", "Policies.All() {\n\t\tl.adopt(&p)", "Policies.All() {\n\t\t_ = p"}},
 		test:  leaderTest("TestALeaderWithoutTheCatalogKeepsAPause"),
 	},
 	{

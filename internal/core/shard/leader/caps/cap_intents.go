@@ -24,7 +24,8 @@ type capVote struct {
 	isReported bool
 }
 
-func (l *Leader) followIntents(view *topology.View) {
+// FollowIntents begins and ends votes by a new catalog.
+func (l *Leader) FollowIntents(view *topology.View) {
 	voting := map[store.BagKey]bool{}
 	l.votes = slices.DeleteFunc(l.votes, func(v *capVote) bool {
 		intent := view.Intent(v.bag.Space, v.bag.Signature)

@@ -5,12 +5,12 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
+	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
-	"github.com/shardline/shardline/internal/core/topology"
 )
 
-// A bag's cap goes from the catalog to its home, and from there to its parts with their orders. So a part that
-// opens has the cap that its home had when it gave that order, or a later one. The replicas do the dropping (machine/caps/caps.go).
+// A bag's cap comes with its space's policy, and the replicas do the dropping (machine/caps/caps.go). A wide bag's orders
+// carry it too, so a part that opens has the cap that its home had when it gave that order, or a later one.
 
 // Leader is a term's work on caps.
 type Leader struct {
@@ -18,27 +18,22 @@ type Leader struct {
 	needs Needs
 	host  *Host
 
-	// setting are the SetCap calls that wait for their bags to be trimmed.
-	setting []*kernel.Call
+	setting []trimWait
 	// isTrimmed is false while a bag may have tuples that its cap has not ranked.
 	isTrimmed bool
 	votes     []*capVote
 }
 
+// trimWait is a call that waits for a bag to be trimmed.
+type trimWait struct {
+	*kernel.Call
+	bag store.BagKey
+}
+
 // trimmedAtOnce is how many tuples one Trim ranks, which takes about a millisecond.
 var trimmedAtOnce = threshold.Of[uint32](4096, 3)
 
-// FollowCaps takes new caps and intents from the catalog.
-func (l *Leader) FollowCaps(view *topology.View) {
-	l.followIntents(view)
-	for _, record := range view.Bags() {
-		bag := command.Bag{Space: record.Space, Signature: record.Signature}
-		if record.Cap.Serial > l.Machine.Caps.Cap(kernel.KeyOf(bag)).Serial && l.IsHomeOf(bag) {
-			l.ProposeOwn(&command.SetCap{Bag: bag, Cap: command.Cap(record.Cap)})
-		}
-	}
-}
-
+// serveSetCap is for cluster version 5.
 func (l *Leader) serveSetCap(c *kernel.Call, asked *command.SetCap) {
 	c.Ticket.Await(c)
 	if asked.Cap.Serial > l.Machine.Caps.Cap(kernel.KeyOf(asked.Bag)).Serial {
@@ -49,8 +44,13 @@ func (l *Leader) serveSetCap(c *kernel.Call, asked *command.SetCap) {
 }
 
 func (l *Leader) capSet(c *kernel.Call, _ command.Outcome) {
+	l.AnswerOnceTrimmed(c, string(c.Command.(*command.SetCap).Signature))
+}
+
+// AnswerOnceTrimmed follows a command that may have set caps. The call waits for the bag with this signature, if there is one.
+func (l *Leader) AnswerOnceTrimmed(c *kernel.Call, signature string) {
 	l.needs.AnnounceEpoch(c.Space)
-	l.setting = append(l.setting, c)
+	l.setting = append(l.setting, trimWait{c, kernel.KeyOf(command.Bag{Space: c.Space, Signature: []byte(signature)})})
 	l.TrimNext()
 }
 
@@ -72,7 +72,7 @@ func (l *Leader) Tick() {
 // TrimNext answers the calls whose bags have been trimmed, and goes on with one that has not. A node's
 // leaders have one Trim in their logs at a time, since applying has no budget.
 func (l *Leader) TrimNext() {
-	l.setting = slices.DeleteFunc(l.setting, l.answersSetCap)
+	l.setting = slices.DeleteFunc(l.setting, l.endsWait)
 	bags := l.Machine.Caps.CappedBags()
 	at := slices.IndexFunc(bags, l.Machine.Caps.IsUntrimmed)
 	l.isTrimmed = at < 0
@@ -83,14 +83,14 @@ func (l *Leader) TrimNext() {
 	}
 }
 
-// answersSetCap answers a SetCap unless that is to wait, and reports whether it did.
-func (l *Leader) answersSetCap(c *kernel.Call) bool {
+// endsWait answers a call unless that is to wait, and reports whether it did.
+func (l *Leader) endsWait(c trimWait) bool {
 	switch {
 	case c.Withdrawn:
 		c.Answer(command.Outcome{Status: command.Cancelled})
 	case l.Machine.Dropped(c.Space):
 		c.Answer(command.SpaceDropped())
-	case l.Machine.Caps.IsUntrimmed(kernel.KeyOf(c.Command.(*command.SetCap).Bag)):
+	case l.Machine.Caps.IsUntrimmed(c.bag):
 		return false
 	default:
 		c.Answer(command.Outcome{Status: command.Done})

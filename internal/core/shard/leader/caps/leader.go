@@ -1,4 +1,4 @@
-// Package caps is a leader's share in capped bags. It puts a new cap to the shards' vote, logs it, and has the bag trimmed.
+// Package caps is a leader's share in capped bags. It puts a new cap to the shards' vote, and has the bag trimmed.
 package caps
 
 import (

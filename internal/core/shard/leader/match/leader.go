@@ -5,6 +5,7 @@ package match
 import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
+	"github.com/shardline/shardline/internal/core/shard/leader/search"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
@@ -22,7 +23,7 @@ type Leader struct {
 	progress     progress
 	shipments    shipments
 	expecting    expecting
-	paused       pausedBags
+	paused       search.Paused
 	// earlyNotices are in the order of the log.
 	earlyNotices []*earlyNotice
 
@@ -83,7 +84,7 @@ type Rounds interface {
 // New begins a term.
 func New(term *kernel.Term, host *Host, needs Needs) Leader {
 	return Leader{
-		Term: term, host: host, needs: needs, waiters: newWaiters(), reservations: newReservations(),
+		Term: term, host: host, needs: needs, waiters: newWaiters(), reservations: newReservations(), paused: search.Paused{},
 		shipments: shipments{takes: map[uint64]*Call{}, abandoned: map[uint64]bool{}},
 	}
 }
@@ -147,7 +148,6 @@ var Handlers = map[command.Kind]kernel.Handler[*Leader, *Call]{
 	command.KindStarved:    {Serve: (*Leader).serveStarved},
 	command.KindSupply:     {Serve: (*Leader).serveUrgency},
 	command.KindSeek:       {Serve: typed((*Leader).acceptSeek)},
-	command.KindPause:      {Serve: typed((*Leader).servePause)},
 	command.KindReserveJob: {Serve: typed((*Leader).serveReserveJob)},
 	command.KindWatchJobs:  {Serve: (*Leader).serveWatchJobs},
 }

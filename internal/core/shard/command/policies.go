@@ -1,0 +1,60 @@
+package command
+
+import (
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/core/shard/policy"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+//msgp:tuple SetPolicy Pause
+
+// SetPolicy brings a shard a space's policy. It needs cluster version 6.
+type SetPolicy struct {
+	Policy policy.Policy
+	// Trimmed is empty, or the signature of a bag. The answer then waits until the shard has dropped what that bag's cap does not keep.
+	Trimmed string
+}
+
+// Pause stands in for SetPolicy before cluster version 6. It has only the patterns of the paused bags, end to end.
+type Pause struct {
+	Space, Cluster, Catalog uint64
+	Patterns                string
+}
+
+// PauseOf returns as much of a policy as release 0.5 knows.
+func PauseOf(p *policy.Policy) *Pause {
+	c := &Pause{Space: p.Space, Cluster: p.Cluster, Catalog: p.Catalog}
+	for _, rule := range p.Jobs {
+		c.Patterns += rule.Bags
+	}
+	return c
+}
+
+// Over returns the partial policy that c makes of an earlier one.
+func (c *Pause) Over(earlier *policy.Policy) *policy.Policy {
+	p := *earlier
+	p.Space, p.Cluster, p.Catalog, p.IsPartial, p.Jobs = c.Space, c.Cluster, c.Catalog, true, nil
+	for rest := []byte(c.Patterns); len(rest) > 0; {
+		after, err := msgp.Skip(rest)
+		if err != nil { // No catalog makes such a pattern.
+			break
+		}
+		p.Jobs, rest = append(p.Jobs, policy.JobRule{Bags: string(rest[:len(rest)-len(after)])}), after
+	}
+	return &p
+}
+
+// SetCapOf returns the command that sets one of a policy's caps.
+func SetCapOf(space uint64, c policy.Cap) *SetCap {
+	return &SetCap{Bag{Space: space, Signature: []byte(c.Signature)}, Cap{c.Serial, c.Keep, c.Field, c.Lowest}}
+}
+
+func (c *SetPolicy) space() uint64 { return c.Policy.Space }
+func (c *Pause) space() uint64     { return c.Space }
+
+//revive:disable:exported
+
+func (*SetPolicy) Kind() Kind { return KindSetPolicy }
+func (*Pause) Kind() Kind     { return KindPause }
