@@ -5,6 +5,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/shardline/shardline/internal/core/shard/policy"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -143,6 +144,8 @@ func forgetOptions(command Command) {
 		c.Outcomes = nil
 	case *SealPut:
 		c.Value = wire.Value{}
+	case *SetPolicy: // The machine keeps its lists.
+		c.Policy = policy.Policy{}
 	case *DeleteValue:
 		c.Value = nil
 	}
