@@ -288,5 +288,5 @@ func TestACheckpointAfterASaveDoesNotWriteTheJobAgain(t *testing.T) {
 	require.Less(t, after-before, jobBytes)
 	want := r.state()
 	r.restart()
-	require.True(t, slices.Equal(want, r.state()))
+	require.True(t, slices.Equal(want, r.state()), "a restart has lost a save")
 }

@@ -28,6 +28,7 @@ var saveBugs = []Bug{
 	{Name: "jobs-share-a-state", edits: jobsShareAState, test: savesFail("from another job's")},
 	{Name: "lost-run-saves", edits: lostRunSaves, test: savesFail("saved after its claim had ended")},
 	{Name: "save-outlives-a-take", edits: saveIsLeft, test: savesFail("has outlived its job")},
-	{Name: "checkpoint-misses-a-save", edits: []edit{{saveRulesFile, "\tm.storeNewNote(claim)\n", ""}}, test: savesFail("resumes from")},
+	{Name: "checkpoint-misses-a-save", edits: []edit{{saveRulesFile, "\tm.storeNewNote(claim)\n", ""}},
+		test: goTest{"./internal/core/shard/machine", "TestACheckpointAfterASaveDoesNotWriteTheJobAgain", "a restart has lost a save"}},
 	{Name: "state-outlives-its-space", edits: []edit{{savesFile, "v.Space != space {", "v.Space == space {"}}, test: savesFail("has outlived its job")},
 }
