@@ -1,6 +1,6 @@
 # Saved progress and second copies
 
-This design is modelled in [saves.pml](../models/saves.pml), and is not built yet.
+This design is modelled in [saves.pml](../models/saves.pml). [Where a saved state lives](where-saves-live.md) says how saves were built.
 
 ## The problem
 
