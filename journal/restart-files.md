@@ -69,4 +69,5 @@ They go through the gate, and not a child's descriptor 3. There an answer would 
 
 - GROMACS 2022.5 ran two jobs of 50,000 steps with `-reprod` and a checkpoint every 0.3 s, on three nodes. Fifteen workers were ended in turn by SIGKILL, SIGTERM, notice, and SIGTERM to every process. Both trajectories were byte for byte that of an unbroken run.
 - 120 jobs with checksummed states of 100 bytes and 300 KB saved in five ways: the command, a rename, a slow write in place, and Python's `work` and `jobs`. A worker was ended every half second, and a node was killed every eight. In 149 resumptions no state was torn, another job's, or older than a confirmed one. Only four of those were from writes in place.
+- Four more runs of that kind ended about 1,150 workers, with about 2,100 resumptions and the same result. But three workers that got SIGUSR1 within half a second of their start, on overloaded cores, never heard it. Go ignores that signal until a program asks for it, and the packages' initialisers come first, which takes 12 ms when idle. One more worker did not exit and left no stack. It may have had the same cause, though its signal came about three seconds after its start.
 - The first run on real nodes found that both libraries took the answer to `get state` for the end of the claim. Each had listed the one request that does not end a claim, and now lists those that do.
