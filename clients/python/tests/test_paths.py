@@ -8,7 +8,7 @@ import shardline
 def test_a_url_is_refused_and_makes_no_folder(space, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     space.out("result", 1)
-    for url in "s3://bucket/results", Path("s3://bucket/results.csv"):
+    for url in "gs://bucket/results", Path("s3://bucket/results.csv"):
         with pytest.raises(shardline.Invalid, match="is a URL"):
             space.drain("result", int, to=url)
         with pytest.raises(shardline.Invalid, match="is a URL"):

@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/shardline/shardline/internal/tools/localcluster"
 	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
+	"github.com/shardline/shardline/internal/tools/storage/s3test"
 )
 
 // maxWait bounds a command that should end, so that a hang fails its own test.
@@ -29,6 +31,8 @@ type shell struct {
 	*testing.T
 	cluster    *localcluster.Cluster
 	dir, space string
+	// endpoint is where the program finds buckets. By default, nothing answers there.
+	endpoint string
 }
 
 var spaces atomic.Int64
@@ -38,7 +42,7 @@ func startCluster(t *testing.T) *localcluster.Cluster {
 }
 
 func newShell(t *testing.T, cluster *localcluster.Cluster, spaceFlags ...string) *shell {
-	s := &shell{t, cluster, t.TempDir(), fmt.Sprint("test", spaces.Add(1))}
+	s := &shell{t, cluster, t.TempDir(), fmt.Sprint("test", spaces.Add(1)), ""}
 	s.ok(append([]string{"space", "create", s.space}, spaceFlags...)...)
 	return s
 }
@@ -69,6 +73,7 @@ func (s *shell) command(program string, args ...string) *process {
 	p.Dir, p.Stdout, p.Stderr, p.WaitDelay = s.dir, &p.stdout, &p.stderr, time.Second
 	p.Env = append(os.Environ(), "SHARDLINE_ADDR="+strings.Join(s.cluster.Addrs(), ","), "SHARDLINE_SPACE="+s.space, "SHARDLINE_CACHE="+s.dir+"/cache",
 		"PATH="+filepath.Dir(clustertest.Binary(s))+":"+os.Getenv("PATH"))
+	p.Env = append(p.Env, s3test.Env(cmp.Or(s.endpoint, "http://127.0.0.1:1"))...)
 	return p
 }
 

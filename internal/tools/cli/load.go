@@ -25,13 +25,15 @@ func newLoadCommand() *cobra.Command {
 		Short: "Write each row of a CSV, TSV, JSON Lines, SMILES, SD or Parquet file as a tuple",
 		Long: `Write each row of a file as a tuple, and print the pattern that matches them. A text file may be
 compressed with gzip, bzip2, xz or zstd. With no file, or "-", read standard input. A folder
-stands for the tables in it, and a pattern in quotes for the files that it matches.
+stands for the tables in it, and a pattern in quotes for the files that it matches. Any of them may
+be in a bucket, as s3://BUCKET/NAME.
 
 All files are checked before any row is written. Running a load again adds no duplicate: it
 completes an interrupted load, and adds only the new rows of a file that has grown.`,
 		Example: `  shardline load jobs.csv --as job
   shardline load library.smi.gz --as job --number
   shardline load 'library/**/*.parquet' --as job
+  shardline load s3://lab/library/ --as job
   ./make-jobs | shardline load --as job --types string,float`,
 	}
 	flags, set := addClientFlags(cmd), cmd.Flags()

@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"github.com/shardline/shardline/internal/tools/storage"
 )
 
 // pathUse is what a command can do with a path.
@@ -12,20 +14,22 @@ type pathUse int
 
 const (
 	// localPath is a file or folder of this machine.
-	localPath pathUse = iota + 1
-	// pathOrStream may also be "-", for standard input or output.
-	pathOrStream
+	localPath pathUse = 0
+	// orStream may also be "-", for standard input or output.
+	orStream pathUse = 1
+	// orBucket may also start with s3://.
+	orBucket pathUse = 2
 )
 
 // pathFlags lists the flags that take a path. A name means the same in every command.
 var pathFlags = map[string]pathUse{
-	"output": pathOrStream, "values": localPath, "data": localPath, "restore": localPath, "credentials": localPath,
+	"output": orStream, "values": localPath, "data": localPath, "restore": localPath, "credentials": localPath,
 	"out": localPath, "cursor-file": localPath, "cpu-profile": localPath, "server-program": localPath,
 }
 
 // pathArguments lists the commands whose arguments are paths.
 var pathArguments = map[string]pathUse{
-	"load": pathOrStream, "value put": pathOrStream, "save": localPath, "backup": localPath, "restore": localPath,
+	"load": orStream | orBucket, "value put": orStream, "save": localPath, "backup": localPath, "restore": localPath,
 	"credentials create": localPath, "credentials renew": localPath, "credentials recover": localPath,
 }
 
@@ -34,10 +38,16 @@ var pathArguments = map[string]pathUse{
 func (u pathUse) check(path string) error {
 	first, _, hasSlash := strings.Cut(path, "/")
 	switch {
+	case u&orBucket != 0 && storage.InBucket(path):
+		return storage.Check(path)
 	case hasSlash && strings.HasSuffix(first, ":"):
-		return fmt.Errorf("%q is a URL or on another machine, and only this machine's files can be used; "+
-			"if you mean a local folder named %q, put ./ before it", path, first)
-	case first == "-" && (hasSlash || u != pathOrStream):
+		usable := "this machine's files"
+		if u&orBucket != 0 {
+			usable += " and s3://BUCKET/NAME"
+		}
+		return fmt.Errorf("%q is a URL or on another machine, and only %s can be used; "+
+			"if you mean a local folder named %q, put ./ before it", path, usable, first)
+	case first == "-" && (hasSlash || u&orStream == 0):
 		return fmt.Errorf(`%q cannot be standard input or output here; name a file or folder, and write ./- for one named "-"`, path)
 	}
 	return nil

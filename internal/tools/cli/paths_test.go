@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -22,12 +23,16 @@ func TestAURLOrADashNeverBecomesALocalName(t *testing.T) {
 		"token create ann --out PATH", "watch " + results + " --cursor-file PATH", "count " + results + " --credentials PATH",
 		"bench --data PATH", "bench campaign --cpu-profile PATH",
 	}
+	takeBuckets := []string{"load PATH --as job"}
 	refuses := func(command, path, cause string) {
 		s.fails(2, cause, strings.Fields(strings.Replace(command, "PATH", path, 1))...)
 	}
 	for _, command := range append(streams, others...) {
-		refuses(command, "s3://bucket/monday", "is a URL")
-		refuses(command, "gs:/bucket/monday", "is a URL")
+		if !slices.Contains(takeBuckets, command) {
+			refuses(command, "s3://bucket/monday", "is a URL")
+		}
+		refuses(command, "s3:/bucket/monday", "is a URL")
+		refuses(command, "gs://bucket/monday", "is a URL")
 	}
 	for _, command := range others {
 		refuses(command, "-", "cannot be standard input or output")

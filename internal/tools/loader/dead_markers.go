@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/shardline/shardline/internal/sys/pace"
 	"github.com/shardline/shardline/internal/tools/bulk"
+	"github.com/shardline/shardline/internal/tools/storage"
 )
 
 // plannedFingerprint says that a dead loader's marker is not needed, since those of its plans hold back "wait".
@@ -93,7 +93,7 @@ func (l *load) clearDead(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if covered[m.run] = l.supersedes(m, record); ended {
+		if covered[m.run] = l.supersedes(ctx, m, record); ended {
 			left[m.run] = m.label
 		}
 	}
@@ -115,7 +115,7 @@ func (l *load) clearDead(ctx context.Context) error {
 }
 
 // supersedes reports whether the load, which has succeeded, has done all that another loader was given.
-func (l *load) supersedes(m seenMarker, record inputRecord) bool {
+func (l *load) supersedes(ctx context.Context, m seenMarker, record inputRecord) bool {
 	_, length, partial := strings.Cut(m.fingerprint, "/")
 	given, err := strconv.Atoi(length)
 	if err != nil || given < 0 {
@@ -131,8 +131,9 @@ func (l *load) supersedes(m seenMarker, record inputRecord) bool {
 	if record.Paths == nil {
 		return (m.label == l.input.opened.Load().label || m.label == l.input.firstLabel()) && (alike || !strings.HasPrefix(m.label, pipeName))
 	}
-	sharesFiles := record.Host == thisHost() || slices.ContainsFunc(l.sharedPlans(), func(p *plan) bool { return p.Run == m.run })
-	return (alike || sharesFiles) && l.covers(record.Paths, alike)
+	hasLocalFiles := slices.ContainsFunc(record.Paths, func(path []byte) bool { return !storage.InBucket(string(path)) })
+	sharesFiles := !hasLocalFiles || record.Host == thisHost() || slices.ContainsFunc(l.sharedPlans(), func(p *plan) bool { return p.Run == m.run })
+	return (alike || sharesFiles) && l.covers(ctx, record.Paths, alike)
 }
 
 // sharedPlans returns the earlier plans that the load's files start with.
@@ -146,7 +147,7 @@ func (l *load) sharedPlans() (plans []*plan) {
 }
 
 // covers reports whether the load has read some of the files that paths stand for, and all of them that still exist.
-func (l *load) covers(paths [][]byte, pipesToo bool) (some bool) {
+func (l *load) covers(ctx context.Context, paths [][]byte, pipesToo bool) (some bool) {
 	read := map[string]bool{pipeName: false}
 	for _, path := range l.input.paths {
 		read[path] = true
@@ -159,14 +160,14 @@ func (l *load) covers(paths [][]byte, pipesToo bool) (some bool) {
 		files := []string{string(path)}
 		if _, known := read[files[0]]; !known {
 			var err error
-			if files, err = lister.list(files); err != nil && !errors.Is(err, errNoFile) {
+			if files, err = lister.list(ctx, files); err != nil && !errors.Is(err, errNoFile) {
 				return false
 			}
 		}
 		for _, file := range files {
 			if read[file] {
 				some = true
-			} else if _, err := os.Stat(file); file == pipeName || !errors.Is(err, fs.ErrNotExist) {
+			} else if _, err := storage.Stat(ctx, file); file == pipeName || !errors.Is(err, fs.ErrNotExist) {
 				return false
 			}
 		}

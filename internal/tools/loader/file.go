@@ -129,7 +129,7 @@ func (l *load) surveyRows(ctx context.Context, f *file, named func() error) erro
 	text := newDigest()
 	f.schema, err = table.Survey(func(head *tabular.Schema) []tabular.Column {
 		l.pickColumns(f, head)
-		l.startComparison(f, l.earlier, f.shape)
+		l.startComparison(ctx, f, l.earlier, f.shape)
 		return f.compared
 	}, func(rows *tabular.Rows) {
 		for _, rowHash := range rows.TextHashes {
@@ -201,21 +201,21 @@ func (f *file) columnsAs(s shape) []tabular.Column {
 
 // survey finds a file's rows and columns. Of a file that is being written, it leaves out a last row that lacks its end.
 func (l *load) survey(ctx context.Context, f *file, named func() error) error {
-	if err := f.source.measureAgain(); err != nil {
+	if err := f.source.measureAgain(ctx); err != nil {
 		return err
 	}
 	err := l.surveyRows(ctx, f, named)
-	if (err != nil || f.unended) && ctx.Err() == nil && f.source.isBeingWritten() {
+	if (err != nil || f.unended) && ctx.Err() == nil && f.source.isBeingWritten(ctx) {
 		f.growing = true
 		err = l.surveyRows(ctx, f, named)
 	}
-	if err != nil {
+	if err := f.source.outcome(err); err != nil {
 		return err
 	}
 	f.result.Notes, f.result.Rows = f.schema.Notes, f.schema.Rows
 	if f.growing && f.unended {
 		f.result.Notes = append(f.result.Notes, "the file is still being written, so its last row, which has no end yet, is left for a later load")
-		f.result.HeldBack = !f.source.hasGrown()
+		f.result.HeldBack = !f.source.hasGrown(ctx)
 	}
 	l.pickColumns(f, f.schema)
 	fields := 1 + len(f.columns)
@@ -235,11 +235,11 @@ func (l *load) survey(ctx context.Context, f *file, named func() error) error {
 // reread passes on the rows of a surveyed file, in the load's shape.
 func (l *load) reread(ctx context.Context, f *file, withTextHashes bool, visit func(*tabular.Rows) error) error {
 	table, closeInput, err := l.open(ctx, f)
-	if err != nil {
-		return err
+	if err == nil {
+		defer closeInput()
+		err = table.Encode(f.schema, f.columnsAs(l.shape), withTextHashes, visit)
 	}
-	defer closeInput()
-	return table.Encode(f.schema, f.columnsAs(l.shape), withTextHashes, visit)
+	return f.source.outcome(err)
 }
 
 // appendTuple puts the name, and the number if there is one, before a row's values.
@@ -255,10 +255,10 @@ func (l *load) appendTuple(dst, values []byte, number uint64) []byte {
 
 func (f *file) baseName() string { return filepath.Base(f.source.name) }
 
-func (l *load) startComparison(f *file, earlier *ledger, s shape) {
+func (l *load) startComparison(ctx context.Context, f *file, earlier *ledger, s shape) {
 	f.past, f.compared = earlier.history(f.baseName(), s.pattern(l.name), l.Again), f.columnsAs(s)
 	f.past.newFrom, f.past.newRows.spool = max(l.FromRow, 1)-1, l.spool
-	f.past.continues = func(cut *unendedRow) bool { return f.source.tail(cut.Size) == cut.Tail }
+	f.past.continues = func(cut *unendedRow) bool { return f.source.tail(ctx, cut.Size) == cut.Tail }
 }
 
 // isCompared reports whether the file's last comparison, which may be that of its survey, still holds.
@@ -273,8 +273,8 @@ func (l *load) isCompared(f *file) bool {
 // compare reads the file beside the plans in the ledger, unless its last comparison still holds.
 // A file that has been touched is read in any case, so that a load which would fail on it records no plan.
 func (l *load) compare(ctx context.Context, f *file) error {
-	if !l.isCompared(f) || !f.isReread && f.source.isTouched() {
-		l.startComparison(f, l.ledger, l.shape)
+	if !l.isCompared(f) || !f.isReread && f.source.wasTouched {
+		l.startComparison(ctx, f, l.ledger, l.shape)
 		err := l.reread(ctx, f, true, func(rows *tabular.Rows) error {
 			f.past.seeAll(rows)
 			return nil
@@ -294,8 +294,8 @@ func (l *load) compare(ctx context.Context, f *file) error {
 	if f.unended && !f.growing {
 		past.unended = &unendedRow{
 			Before: past.trail.sumBeforeLast(), Text: fmt.Sprintf("%.200s", notation.Text(past.last)), Values: xxhash.Sum64(past.last),
-			Size: f.source.size, Tail: f.source.tail(f.source.size),
+			Size: f.source.size, Tail: f.source.tail(ctx, f.source.size),
 		}
 	}
-	return nil
+	return f.source.outcome(nil)
 }

@@ -13,11 +13,11 @@ func TestAPatternDoesNotPassOverABrokenLinkToAFolder(t *testing.T) {
 	require.NoError(t, os.WriteFile(root+"/a/in/x.smi", nil, 0o600))
 	require.NoError(t, os.Symlink("unmounted", root+"/b"))
 	for _, pattern := range []string{"*/*/*.smi", "{a,b}/in/*.smi", "{a/in,b/in}/x.smi", "**/*.smi"} {
-		require.ErrorContains(t, new(listing).addMatches(root+"/"+pattern), "/b is a link to nothing", pattern)
+		require.ErrorContains(t, new(listing).addMatches(t.Context(), root+"/"+pattern), "/b is a link to nothing", pattern)
 	}
 	require.NoError(t, os.Symlink("gone", root+"/a.log"))
 	var found listing
-	require.NoError(t, found.addMatches(root+"/{a,c}*/in/*.smi"))
+	require.NoError(t, found.addMatches(t.Context(), root+"/{a,c}*/in/*.smi"))
 	require.Equal(t, []string{root + "/a/in/x.smi"}, found.files)
 }
 
@@ -27,6 +27,6 @@ func TestABrokenLinkWithADotInItsNameMayBeAFolder(t *testing.T) {
 		require.NoError(t, os.Mkdir(root+"/a", 0o700))
 		require.NoError(t, os.WriteFile(root+"/a/x.smi", nil, 0o600))
 		require.NoError(t, os.Symlink("unmounted", root+"/"+name))
-		require.ErrorContains(t, new(listing).addMatches(root+"/*/*.smi"), name+" is a link to nothing")
+		require.ErrorContains(t, new(listing).addMatches(t.Context(), root+"/*/*.smi"), name+" is a link to nothing")
 	}
 }

@@ -18,18 +18,21 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
+	"io/fs"
 	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
 	"github.com/shardline/shardline/internal/tools/bulk"
+	"github.com/shardline/shardline/internal/tools/storage"
 	"github.com/shardline/shardline/internal/tools/tabular"
 )
 
@@ -123,34 +126,54 @@ func (l *load) openFiles(ctx context.Context) error {
 	if l.results != nil {
 		return nil
 	}
-	paths, err := l.list(l.given)
+	paths, err := l.list(ctx, l.given)
 	if err := cmp.Or(err, l.checkFileByFile()); err != nil {
 		return err
 	}
 	if l.FromRow > 0 && (len(paths) > 1 || l.Again) {
 		return errors.New("--from-row takes one file, and does not go with --again")
 	}
-	l.results = make([]Result, len(paths))
-	for i, path := range paths {
-		s, err := newSource(path)
-		if err != nil {
-			return err
-		}
+	l.results, l.sources = make([]Result, len(paths)), make([]*source, len(paths))
+	err = askAboutEach(ctx, len(paths), func(i int) (err error) {
+		l.sources[i], err = newSource(ctx, paths[i])
+		return err
+	})
+	if err != nil {
+		l.sources = slices.DeleteFunc(l.sources, func(s *source) bool { return s == nil })
+		return err
+	}
+	for i, s := range l.sources {
+		path := s.path
 		if path == "-" {
 			path = pipeName
 		}
-		l.sources, l.results[i].Path = append(l.sources, s), path
+		l.results[i].Path = path
 		if l.files = append(l.files, &file{path: path, source: s, result: &l.results[i], isOpened: make(chan struct{})}); i > 0 {
 			l.files[i].before = l.files[i-1]
-		}
-		if ctx.Err() != nil {
-			return ctx.Err()
 		}
 	}
 	l.findPartitions()
 	l.input.noteOpened(l.sources)
 	l.marker.renew(ctx)
 	return nil
+}
+
+// questionsAtOnce hides the time that a bucket or a network's disk takes to answer.
+const questionsAtOnce = 32
+
+// askAboutEach calls ask for several files at once, and returns the error of the first file that has one.
+func askAboutEach(ctx context.Context, files int, ask func(i int) error) error {
+	outcomes := make([]error, files)
+	askers, asking := errgroup.WithContext(ctx)
+	askers.SetLimit(questionsAtOnce)
+	for i := 0; i < files && asking.Err() == nil; i++ {
+		askers.Go(func() error {
+			outcomes[i] = ask(i)
+			return outcomes[i]
+		})
+	}
+	_ = askers.Wait() // The outcomes have it.
+	return cmp.Or(ctx.Err(), cmp.Or(outcomes...))
 }
 
 // close frees the copies of pipes.
@@ -265,7 +288,9 @@ func Load(ctx context.Context, space bulk.Space, paths []string, o Options) ([]R
 	defer l.close()
 	l.space, l.recoveries = space, space.Session.Recoveries()
 	// One file is opened at once, so that even its first marker has its fingerprint.
-	if info, err := os.Stat(paths[0]); len(paths) == 1 && (paths[0] == "-" || err == nil && !info.IsDir()) {
+	if info, err := storage.Stat(ctx, paths[0]); storage.InBucket(paths[0]) && err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	} else if len(paths) == 1 && (paths[0] == "-" || err == nil && !info.IsDir()) {
 		if err := l.openFiles(ctx); err != nil {
 			return nil, err
 		}
@@ -424,6 +449,13 @@ func (l *load) decideEach(ctx context.Context, next uint64) (fresh []*plan, err 
 		return nil, err
 	}
 	defer l.stage("comparing", l.files)()
+	err = askAboutEach(ctx, len(l.files), func(i int) error {
+		l.files[i].source.wasTouched = l.files[i].source.isTouched(ctx)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
 	if err := l.findOwned(ctx); err != nil {
 		return nil, err
 	}

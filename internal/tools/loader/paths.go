@@ -2,9 +2,11 @@ package loader
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/bmatcuk/doublestar/v4"
 
+	"github.com/shardline/shardline/internal/tools/storage"
 	"github.com/shardline/shardline/internal/tools/tabular"
 )
 
@@ -27,17 +30,19 @@ type listing struct {
 var errNoFile = errors.New("no file")
 
 // list replaces each folder or pattern among paths with its files, in the order of their names.
-func (l *load) list(paths []string) (files []string, err error) {
+func (l *load) list(ctx context.Context, paths []string) (files []string, err error) {
 	tables := versionedTables{format: l.Format, checked: map[string]bool{}}
 	for _, path := range paths {
 		found := listing{anyName: l.Format != ""}
-		switch info, statErr := os.Stat(path); {
+		switch info, statErr := storage.Stat(ctx, path); {
 		case path != "-" && statErr == nil && info.IsDir():
-			if err = found.addFolder(path); err == nil {
-				err = cmp.Or(tables.check(found.files), found.checkOneFormat(path))
+			if err = found.addFolder(ctx, path); err == nil {
+				err = cmp.Or(tables.check(ctx, found.files), found.checkOneFormat(path))
 			}
 		case errors.Is(statErr, fs.ErrNotExist) && strings.ContainsAny(path, "*?[{"):
-			err = found.addMatches(path)
+			err = found.addMatches(ctx, path)
+		case storage.InBucket(path) && statErr != nil && !errors.Is(statErr, fs.ErrNotExist):
+			err = statErr
 		default:
 			found.files = []string{path}
 		}
@@ -49,7 +54,7 @@ func (l *load) list(paths []string) (files []string, err error) {
 		}
 		files = append(files, found.files...)
 	}
-	return files, tables.check(files)
+	return files, tables.check(ctx, files)
 }
 
 func andMore(names []string) string {
@@ -65,20 +70,35 @@ func within(folder, name string) string { return strings.TrimSuffix(folder, "/")
 // attemptsFolder is where Spark keeps the files of tasks that have not succeeded.
 const attemptsFolder = "_temporary"
 
-func (l *listing) addMatches(pattern string) error {
-	base, rest := doublestar.SplitPattern(filepath.Clean(pattern))
-	matches, err := doublestar.Glob(linkCheckingFS{os.DirFS(base), base}, rest, doublestar.WithFailOnIOErrors(), doublestar.WithNoHidden())
+// kindOf returns the type of a folder's entry, or of what it is a link to.
+func kindOf(ctx context.Context, path string, entry fs.DirEntry) (fs.FileMode, error) {
+	if entry.Type()&fs.ModeSymlink == 0 {
+		return entry.Type(), nil
+	}
+	info, err := storage.Stat(ctx, path)
+	if err != nil {
+		return 0, err
+	}
+	return info.Mode(), nil
+}
+
+func (l *listing) addMatches(ctx context.Context, pattern string) error {
+	base, rest := doublestar.SplitPattern(storage.Join(pattern))
+	matches := map[string]fs.DirEntry{}
+	err := doublestar.GlobWalk(linkCheckingFS{storage.FS(ctx, base), base}, rest, func(match string, entry fs.DirEntry) error {
+		matches[storage.Join(base, match)] = entry
+		return nil
+	}, doublestar.WithFailOnIOErrors(), doublestar.WithNoHidden())
 	if err != nil {
 		return fmt.Errorf("%s: %w", pattern, err)
 	}
-	for _, match := range matches {
-		match = filepath.Join(base, match)
+	for _, match := range slices.Sorted(maps.Keys(matches)) {
 		if strings.Contains("/"+match+"/", "/"+attemptsFolder+"/") && !strings.Contains(pattern, attemptsFolder) {
 			continue
 		}
-		if info, err := os.Stat(match); err != nil || !info.IsDir() { // an error comes up again when the file is opened
+		if kind, err := kindOf(ctx, match, matches[match]); err != nil || !kind.IsDir() { // an error comes up again when the file is opened
 			l.files = append(l.files, match)
-		} else if err := l.addFolder(match); err != nil {
+		} else if err := l.addFolder(ctx, match); err != nil {
 			return err
 		}
 	}
@@ -97,16 +117,16 @@ var logEndings = []string{".log", ".out", ".err", ".txt"}
 
 // linkCheckingFS fails a search at a broken link, which may be a folder that is not mounted, unless it is named like a log.
 type linkCheckingFS struct {
-	fs.FS
+	fs.ReadDirFS
 	base string
 }
 
 func (f linkCheckingFS) Stat(name string) (fs.FileInfo, error) {
-	info, err := fs.Stat(f.FS, name)
-	if !errors.Is(err, fs.ErrNotExist) || name == "." {
+	info, err := fs.Stat(f.ReadDirFS, name)
+	if !errors.Is(err, fs.ErrNotExist) || name == "." || storage.InBucket(f.base) {
 		return info, err
 	}
-	if _, linkErr := fs.Lstat(f.FS, name); linkErr == nil && !slices.Contains(logEndings, filepath.Ext(name)) {
+	if _, linkErr := os.Lstat(filepath.Join(f.base, name)); linkErr == nil && !slices.Contains(logEndings, filepath.Ext(name)) {
 		return nil, fmt.Errorf("%s is a link to nothing; mount its target, or remove it", filepath.Join(f.base, name))
 	}
 	_, above := f.Stat(filepath.Dir(name))
@@ -114,8 +134,8 @@ func (f linkCheckingFS) Stat(name string) (fs.FileInfo, error) {
 }
 
 // addFolder passes over what Spark and others keep beside a table, such as _SUCCESS and _temporary.
-func (l *listing) addFolder(folder string) error {
-	entries, err := os.ReadDir(folder)
+func (l *listing) addFolder(ctx context.Context, folder string) error {
+	entries, err := storage.ReadDir(ctx, folder)
 	for _, entry := range entries {
 		name, path := entry.Name(), within(folder, entry.Name())
 		format, _ := tabular.FormatOf(name)
@@ -126,12 +146,12 @@ func (l *listing) addFolder(folder string) error {
 		if name[0] == '.' || isAside && format == "" {
 			continue
 		}
-		info, err := os.Stat(path)
+		kind, err := kindOf(ctx, path, entry)
 		switch {
 		case err != nil:
-		case info.IsDir():
-			err = l.addFolder(path)
-		case !isAside && info.Mode().IsRegular() && (format != "" || l.anyName):
+		case kind.IsDir():
+			err = l.addFolder(ctx, path)
+		case !isAside && kind.IsRegular() && (format != "" || l.anyName):
 			l.files = append(l.files, path)
 		default:
 			l.leftOut = append(l.leftOut, path)

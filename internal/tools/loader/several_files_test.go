@@ -22,7 +22,7 @@ import (
 
 func TestAFileThatWasReplacedAfterItWasListedIsNotRead(t *testing.T) {
 	listed := saveCopies(t, "CCO\n", "a.smi")[0]
-	s, err := newSource(listed)
+	s, err := newSource(t.Context(), listed)
 	require.NoError(t, err)
 	require.NoError(t, os.Rename(saveCopies(t, "c1ccccc1\n", "b.smi")[0], listed))
 	_, err = s.open(t.Context(), nil)

@@ -14,17 +14,19 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/tools/bulk"
+	"github.com/shardline/shardline/internal/tools/storage"
 	"github.com/shardline/shardline/internal/tools/tabular"
 )
 
 // source is a file or pipe that can be read twice. A pipe is copied to a nameless
 // temporary file as it is read. A file is open only during a pass, since a load may have thousands.
 type source struct {
-	// name is the file's absolute path, or pipeName for any pipe with no name of its own.
+	// name is the file's absolute path or URL, or pipeName for any pipe with no name of its own.
 	name, path  string
 	info        os.FileInfo // as the load found it
 	start, size int64
@@ -32,6 +34,10 @@ type source struct {
 	copy        *os.File
 	pipe        io.Reader     // nil once it has been read
 	repeats     *bufio.Reader // a pipe that gives its content again for each pass
+	// failure is the first error of a read whose caller hides it, or takes it for damage.
+	failure atomic.Pointer[error]
+	// wasTouched is what isTouched last reported.
+	wasTouched bool
 }
 
 // pipeName is the name that all pipes share.
@@ -40,8 +46,11 @@ const pipeName = "stdin"
 // fingerprintBytes is how much of a file's head goes into its fingerprint. That of a pipe covers up to pipeFingerprintBytes.
 const fingerprintBytes, pipeFingerprintBytes = 64 << 10, 4 << 10
 
-// fullPath returns an absolute path, or pipeName.
+// fullPath returns an absolute path, a URL, or pipeName.
 func fullPath(path string) string {
+	if storage.InBucket(path) {
+		return path
+	}
 	if dir := filepath.Dir(path); path == "-" || dir == "/dev" || dir == "/dev/fd" {
 		return pipeName
 	}
@@ -50,12 +59,12 @@ func fullPath(path string) string {
 }
 
 // newSource takes "-" for standard input.
-func newSource(path string) (s *source, err error) {
+func newSource(ctx context.Context, path string) (s *source, err error) {
 	s, input := &source{name: strings.ToValidUTF8(fullPath(path), "?"), path: path}, os.Stdin
 	info, err := input.Stat()
 	if path != "-" {
 		input = nil
-		info, err = os.Stat(path)
+		info, err = storage.Stat(ctx, path)
 	}
 	switch {
 	case err != nil:
@@ -74,32 +83,32 @@ func newSource(path string) (s *source, err error) {
 		}
 	}
 	s.info, s.size = info, info.Size()-s.start
-	file, closeFile, err := s.openFile()
+	file, err := s.openFile(ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer closeFile()
+	defer func() { _ = file.Close() }()
 	s.fingerprint, err = s.hashHead(file)
 	return s, err
 }
 
-func (s *source) hashHead(file *os.File) (uint64, error) {
+func (s *source) hashHead(file storage.File) (uint64, error) {
 	hash := xxhash.NewWithSeed(uint64(s.size))
-	_, err := io.Copy(hash, io.NewSectionReader(file, s.start, min(s.size, fingerprintBytes)))
+	_, err := io.Copy(hash, file.Stream(s.start, min(s.size, fingerprintBytes)))
 	return hash.Sum64(), err
 }
 
 // measureAgain takes the size that a file has before its first pass, since it may have been rewritten in place
 // after it was listed. What is appended from then on belongs to a later load.
-func (s *source) measureAgain() error {
+func (s *source) measureAgain(ctx context.Context) error {
 	if s.copy != nil {
 		return nil
 	}
-	file, closeFile, err := s.openFile()
+	file, err := s.openFile(ctx)
 	if err != nil {
 		return err
 	}
-	defer closeFile()
+	defer func() { _ = file.Close() }()
 	info, err := file.Stat()
 	if err != nil || info.Size() == s.info.Size() && info.ModTime().Equal(s.info.ModTime()) {
 		return err
@@ -111,23 +120,23 @@ func (s *source) measureAgain() error {
 	return nil
 }
 
-func (s *source) openFile() (_ *os.File, closeFile func(), err error) {
+// openFile fails if another file has the name, since the size that was listed says nothing of that.
+func (s *source) openFile(ctx context.Context) (storage.File, error) {
 	switch {
 	case s.copy != nil:
-		return s.copy, func() {}, nil
+		return storage.Borrow(s.copy), nil
 	case s.path == "-":
-		return os.Stdin, func() {}, nil
+		return storage.Borrow(os.Stdin), nil
 	}
-	file, err := os.Open(s.path)
-	if err != nil {
-		return nil, nil, err
+	return storage.For(s.path).Open(ctx, s.path, s.info)
+}
+
+// outcome returns the source's failure, if it has had one, in place of what came of that.
+func (s *source) outcome(err error) error {
+	if failure := s.failure.Load(); failure != nil {
+		return *failure
 	}
-	// The size that was listed says nothing of another file under the same name.
-	if info, err := file.Stat(); err != nil || !os.SameFile(info, s.info) {
-		_ = file.Close()
-		return nil, nil, cmp.Or(err, tabular.ErrChanged)
-	}
-	return file, func() { _ = file.Close() }, nil
+	return err
 }
 
 // head returns the start of what a pipe has given so far. Any goroutine may call it.
@@ -229,7 +238,11 @@ func (p pass) Read(b []byte) (int, error) {
 
 func (p pass) ReadAt(b []byte, offset int64) (int, error) {
 	p.stream = io.NewSectionReader(p.whole, offset, int64(len(b)))
-	return p.Read(b)
+	n, err := p.Read(b)
+	if err != nil && !errors.Is(err, io.EOF) && p.ctx.Err() == nil {
+		p.source.failure.CompareAndSwap(nil, &err)
+	}
+	return n, err
 }
 
 // Seek goes only to the end, which a pipe must be read for.
@@ -243,14 +256,14 @@ func (p pass) Seek(int64, int) (int64, error) {
 }
 
 func (s *source) open(ctx context.Context, progress io.Writer) (pass, error) {
-	file, closeFile, err := s.openFile()
+	file, err := s.openFile(ctx)
 	if err != nil {
 		return pass{}, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	p := pass{
-		source: s, ctx: ctx, stream: io.NewSectionReader(file, s.start, s.size), whole: io.NewSectionReader(file, s.start, math.MaxInt64),
-		progress: progress, close: func() { cancel(); closeFile() },
+		source: s, ctx: ctx, stream: file.Stream(s.start, s.size), whole: io.NewSectionReader(file, s.start, math.MaxInt64),
+		progress: progress, close: func() { cancel(); _ = file.Close() },
 	}
 	switch {
 	case s.repeats != nil:

@@ -2,6 +2,8 @@ package loader
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -9,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 
+	"github.com/shardline/shardline/internal/tools/storage"
 	"github.com/shardline/shardline/internal/tools/tabular"
 )
 
@@ -30,18 +33,13 @@ func errVersioned(folder, kind string) error {
 	return fmt.Errorf("%s is %s table, whose files also hold its deleted rows; save its present rows as plain Parquet", folder, kind)
 }
 
-func (v versionedTables) check(files []string) error {
+func (v versionedTables) check(ctx context.Context, files []string) error {
 	for _, path := range files {
 		if named, _ := tabular.FormatOf(path); cmp.Or(v.format, named) != tabular.Parquet {
 			continue
 		}
-		// An error comes up again when the file is opened.
-		if !filepath.IsAbs(path) {
-			working, _ := os.Getwd()
-			path = within(working, path)
-		}
-		if target, err := filepath.EvalSymlinks(path); err == nil {
-			if err := v.checkFolder(filepath.Dir(target)); err != nil {
+		if target, err := resolve(path); err == nil { // An error comes up again when the file is opened.
+			if err := v.checkFolder(ctx, storage.Dir(target)); err != nil {
 				return err
 			}
 		}
@@ -49,21 +47,39 @@ func (v versionedTables) check(files []string) error {
 	return nil
 }
 
-func (v versionedTables) checkFolder(folder string) error {
+// resolve returns a file's whole path, with no link in it.
+func resolve(path string) (string, error) {
+	if storage.InBucket(path) {
+		return path, nil
+	}
+	if !filepath.IsAbs(path) {
+		working, _ := os.Getwd()
+		path = within(working, path)
+	}
+	return filepath.EvalSymlinks(path)
+}
+
+// checkFolder passes over what the user may not look at, which the folders above a table often are.
+func (v versionedTables) checkFolder(ctx context.Context, folder string) error {
 	if v.checked[folder] {
 		return nil
 	}
 	for _, name := range logFolders {
-		if _, err := os.Stat(filepath.Join(folder, name)); err == nil {
+		if _, err := storage.Stat(ctx, storage.Join(folder, name)); err == nil {
 			return errVersioned(folder, deltaOrHudi)
+		} else if errors.Is(err, storage.ErrUnavailable) {
+			return err
 		}
 	}
-	entries, _ := os.ReadDir(filepath.Join(folder, "metadata")) // most folders have none
+	entries, err := storage.ReadDir(ctx, storage.Join(folder, "metadata")) // most folders have none
+	if errors.Is(err, storage.ErrUnavailable) {
+		return err
+	}
 	if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return icebergMetadata.MatchString(entry.Name()) }) {
 		return errVersioned(folder, "an Iceberg")
 	}
-	if parent := filepath.Dir(folder); parent != folder {
-		if err := v.checkFolder(parent); err != nil {
+	if parent := storage.Dir(folder); parent != folder {
+		if err := v.checkFolder(ctx, parent); err != nil {
 			return err
 		}
 	}

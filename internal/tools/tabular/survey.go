@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/tools/storage"
 )
 
 // Schema is what a survey found.
@@ -328,7 +329,7 @@ func (s *survey) settle(t *tally) (err error) {
 }
 
 // ErrChanged says that a file no longer fits its survey.
-var ErrChanged = errors.New("the file changed while it was being read")
+var ErrChanged = storage.ErrChanged
 
 // Encode visits the rows that schema counted until a visit fails, with columns as their Values. Those are
 // the schema's, in any order and with any type that they accept. The rows are valid during the visit.
