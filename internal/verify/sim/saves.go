@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -256,7 +257,7 @@ func (r *savingRun) advance(t *world.Task) wire.Save {
 			r.sealed, r.named = append(r.sealed, kept), append(r.named, kept)
 		}
 	}
-	name := fmt.Sprint("state ", len(r.states), bytes.Repeat([]byte{0}, s.Rand.IntN(20)))
+	name := fmt.Sprint("state ", len(r.states), strings.Repeat(".", s.Rand.IntN(20)))
 	state := &jobState{job: r.job, parent: r.state, epoch: r.job.epoch, step: 1, pieces: [][]byte{[]byte(name)}, kept: slices.Clone(r.named)}
 	if r.state != nil {
 		state.step += r.state.step
