@@ -10,8 +10,9 @@ import (
 	"github.com/shardline/shardline"
 )
 
-// confirmEvery is for how many saves one is waited for, so that the audit knows of confirmed ones. The job goes on meanwhile.
-const confirmEvery = 16
+// A run waits for one of its first few saves, so that the audit knows of a confirmed one. Its job goes on meanwhile.
+// Such a save skips the library's pace, so more would spoil the figures.
+const firstSaves = 16
 
 // compute stands for a job's work, and reports whether that reached its end. It gives up when the worker has no more use for the job.
 func (m *machine) compute(ctx context.Context, r *run) bool {
@@ -103,7 +104,7 @@ func (j *savingJob) pause(use func(state []byte)) {
 func (j *savingJob) save(ctx context.Context) {
 	j.stopConfirming()
 	j.pause(func(state []byte) {
-		if rand.N(confirmEvery) > 0 {
+		if j.Saves != 1+int(j.ID>>1%firstSaves) {
 			j.host.checkSave(ctx, save(ctx, state))
 			return
 		}
