@@ -198,3 +198,23 @@ func TestAWorkerLeavesAClusterThatStaysOutOfReach(t *testing.T) {
 	require.ErrorContains(t, err, "out of reach for 1s")
 	require.True(t, wasStopped.Load())
 }
+
+func TestAJobWhoseWorkerHasGoneIsCopiedBeforeItsLeaseEnds(t *testing.T) {
+	s := newSpace(t, nil)
+	s.out(job(0)...)
+	remote, line := s.mortal()
+	working, stop := context.WithCancel(s.ctx)
+	defer stop()
+	holding := make(chan struct{})
+	go func() {
+		_ = remote.Work(working, intJobs, func(ctx context.Context, _ sl.Tuple) (sl.Effects, error) {
+			close(holding)
+			<-ctx.Done()
+			return sl.Effects{}, ctx.Err()
+		}, sl.WithSecondCopies(), sl.WithLease(time.Hour))
+	}()
+	receive(s, holding)
+	line.cut()
+	require.NoError(t, s.Work(s.ctx, intJobs, succeed, sl.WithSecondCopies(), sl.UntilDone()))
+	s.requireDoneOnce(1)
+}

@@ -36,6 +36,8 @@ type Job struct {
 	Silence uint64
 	// IsOnSlowWorker is set by a survey.
 	IsOnSlowWorker bool
+	// HasLostWorker is set while its first claim only waits for its lease to end.
+	HasLostWorker bool
 	// Copy is the secret of its second claim, or 0.
 	Copy uint64
 	// Copier is the client of the latest copy. Since is that copy's age, or the time since it ended.
@@ -64,11 +66,11 @@ func (l Limits) Wants(job *Job) bool {
 	case job.Ended >= promptCopies && job.Since>>(job.Ended-promptCopies) < max(min(l.Late, l.Quiet)/8, leastMillis):
 		return false
 	default:
-		return l.IsSlow(job) || job.Silence > l.Quiet
+		return l.IsSlow(job) || job.Silence > l.Quiet || job.HasLostWorker
 	}
 }
 
-// IsSlow reports whether a job is behind for another reason than its silence. A copy that is made only for that yields to its holder's next save.
+// IsSlow reports whether a job is behind for another reason than its silence or a lost connection. A copy that is made only for those yields to its holder's next save.
 func (l Limits) IsSlow(job *Job) bool {
 	return job.Spent > l.Late || job.IsOnSlowWorker && l.Mean > 0 && job.Age > leastMillis
 }

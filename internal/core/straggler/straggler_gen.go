@@ -136,14 +136,15 @@ func (z *Findings) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Job) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, z.Holder)
 	o = msgp.AppendUint64(o, z.Worker)
 	o = msgp.AppendUint64(o, z.Age)
 	o = msgp.AppendUint64(o, z.Spent)
 	o = msgp.AppendUint64(o, z.Silence)
 	o = msgp.AppendBool(o, z.IsOnSlowWorker)
+	o = msgp.AppendBool(o, z.HasLostWorker)
 	o = msgp.AppendUint64(o, z.Copy)
 	o = msgp.AppendUint64(o, z.Copier)
 	o = msgp.AppendUint64(o, z.Since)
@@ -159,8 +160,8 @@ func (z *Job) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	z.Holder, bts, err = msgp.ReadUint64Bytes(bts)
@@ -193,6 +194,11 @@ func (z *Job) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsOnSlowWorker")
 		return
 	}
+	z.HasLostWorker, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasLostWorker")
+		return
+	}
 	z.Copy, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Copy")
@@ -219,7 +225,7 @@ func (z *Job) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Job) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 

@@ -23,7 +23,9 @@ func (l *leader) findStragglers(c *call, asked *command.FindStragglers) {
 	survey := straggler.NewSurvey(asked.Limits, l.machine.JobRecords(c.Space, pattern))
 	walk := l.machine.WalkMatches(c.Space, pattern, func(claim *machine.Claim) {
 		if claim.Lease().SecondCopies {
-			survey.Visit(l.machine.DescribeRun(claim, l.term.Links.Clock.Now()))
+			job := l.machine.DescribeRun(claim, l.term.Links.Clock.Now())
+			job.HasLostWorker = l.leases.HasLostWorker(claim.Secret())
+			survey.Visit(job)
 		}
 	})
 	c.Ticket.Await(c)

@@ -185,6 +185,13 @@ func (l *Leader) noteClosed(t *timer, gateway topology.NodeID, h *command.Holdin
 	l.lookAgainBy(t, l.nextCheck)
 }
 
+// HasLostWorker reports whether a claim's last connection has ended, and its worker has had time to make another.
+func (l *Leader) HasLostWorker(secret uint64) bool {
+	const reconnectsWithin = time.Second
+	t := l.timers[secret]
+	return t != nil && t.orphaned && len(t.attachments) == 0 && t.deadline-t.lease()+reconnectsWithin <= l.Now()
+}
+
 // passOnLatest follows the end of a connection that may have been the latest.
 func (t *timer) passOnLatest(now time.Duration) {
 	switch {
