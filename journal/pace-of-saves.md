@@ -42,4 +42,5 @@ A loop now asks a question that needs its jobs' shards. With two or three nodes 
 A million slots took 4.2 s to leave after the last result. A node spaces its waits' looks by half a millisecond, and two nodes had 8,000 workers each. The first wait that finds no work now wakes the others with its stages.
 In the simulation, 2,045 of 6,000 workers had heard after a second, and now all have.
 
-A vanished machine still holds its jobs for the 10 s in which its connection ends, and then a lease. Counting the lease from its last word would shorten [a documented guarantee](../docs/reference/guarantees.md#how-long-a-claim-lasts), so that was left to second copies.
+A vanished machine still holds its jobs for the 10 s in which its connection ends, and then a lease. Counting the lease from its last word would shorten [a documented guarantee](../docs/reference/guarantees.md#how-long-a-claim-lasts), so that was left to second copies. They now also go to a job whose worker's connection has been gone for a second.
+In a campaign of twenty jobs of 30 s, one machine vanished at 5 s. That delayed the end by 19 s without copies, and at first with them too. It is now 16 s, of which about 5 are the wait for a survey and a taker, and 4.5 s for jobs that save every second. So the mark of one lease is met only by such jobs.

@@ -16,14 +16,15 @@
 | When is the bag empty? | When the owner's `count` first finds no job waiting. | The last first start of a job. A job that a hung machine holds ahead starts late, and would hide the end. |
 | What of parked jobs? | They are requeued, audited as unfinished, and then fail the run. The figures are still printed. | Failing at once, which left the other jobs unchecked. |
 
-Compression makes the figure worse. At 3,600 times, a vanished machine's lease of 10 s stands for ten hours: a campaign of 48 s had an end of over 197 s, and the run gave up. At 480 times it stands for 80 minutes.
+Compression makes the figure worse. At 3,600 times, a vanished machine's lease of 10 s stood for ten hours: a campaign of 48 s had an end of over 197 s, and the run gave up.
+So `--compress` now sets the workers' lease, down to its least of 1 s, and hangs up for a vanished machine after a compressed 10 s. At 960 times that lease still stands for 16 minutes, against 4 for a spared claim.
 
-Jobs have no state yet, since there is nothing to save it with. The account needs no change for that, because it counts a job's length once however many runs shared it. But the causes do: a killed run's time up to its last save will be useful.
-`bench/build-fleet.sh` builds this package into release 0.5, so the calls that save must be in a file that the script replaces.
+A job's length counts once, however many runs shared it. Each state names the run that saved it, so the account follows the counted run's ancestors, and books as useful what each has handed on.
+The calls that release 0.5 lacks are in `library.go`, and `bench/build-fleet.sh` builds `library_05.go` in its place.
 
 A node's CPU time once came out negative. The benchmark went on sampling a killed node's process number, which another process had been given. It now leaves that node out.
 
-## The bill of 0.5 and of today
+## The bill before saves and copies
 
 Release 0.5 (2ac66ff3, built by `bench/build-fleet.sh`) alternated with fdc82808, three runs each, with no warm-up. The machine was a virtual one with 32 AMD EPYC cores, 128 GiB, ext4 and Go 1.26.8. Its host was busy during the first pair: the cores waited for it for 6,840 s and 1,642 s in all, against 82 to 277 s in the other runs.
 
@@ -89,3 +90,42 @@ The longest job took 30 s in the million, 15 s in the bundles and 1 s in the ste
 - The outer `timeout` was too short. After `--duration`, the benchmark waits up to 30 s for running jobs, and then audits. If it is stopped before the audit it prints no figures, so the simulations are still unmeasured. Allow at least two minutes more than `--duration`.
 
 A trial of the command with 0.5 and 200 slots, on another machine with a load average near 70, also missed its end. It had a leader killed at 2 s, no slot was busy at 10 s or at 20 s, and `timeout` ended its audit at 25 s with 33 jobs still claimed.
+
+## With saves and second copies
+
+These are the full campaigns on small fleets, one run each, with a leader killed. Servers and machines shared three cores of a machine with a load average near 60, and the first two runs shared those too. All were verified and complete.
+
+| Campaign | Flags | Lost, % | `end` | `idle` | `killed` | `stopped` | `saving` | `sick` | `discarded` | `overrun` | End, s | Longest job, s | Last exit, s |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Simulations | `--compress 960 --slots 600 --machine-slots 2,4 --state-bytes 2000` | 6.5 | 1.15 | 2.44 | 1.27 | 0.05 | 0.47 | 1.06 | 0.08 | 0.02 | 15.2 | 15.0 | 0.09 |
+| Bundles | `--compress 480 --slots 600 --machine-slots 2,4` | 5.4 | 1.89 | 1.65 | 0.49 | 0.03 | 0.41 | 0.85 | 0.04 | 0.06 | 6.5 | 7.5 | 0.10 |
+| Steered | `--compress 80 --slots 400 --machine-slots 2,4` | 2.9 | 1.10 | 0.61 | 0.05 | 0.01 | 0 | 0.40 | 0.01 | 0.67 | 0.7 | 0.75 | 0.42 |
+
+- The first two miss 5%. `idle` and `saving` are connections and round trips on starved cores, which compression multiplies. In shorter runs that had the cores to themselves, at half the compression and with no leader killed, they came to 0.23 and 0.18 together. The other causes add up to 3.6 and 3.4.
+- The simulations' own pace of five minutes explains 1.07 of `killed`, by calculation. The rest is the library's delay and the round trip.
+- The end is the largest real loss. It lasts about one longest job, in which the fleet shrinks only by its deaths.
+- With the full 2 MB on 32 slots, compressed 240 times and with real notices of 3 s, `stopped` was 0 and `saving` 0.36.
+
+### Runs for 32 cores
+
+Each is meant to take under four minutes, and none has been run at this size. Run them one at a time, with today's program and with that of `bench/build-fleet.sh`. That one will not end the first three, and then prints its figures so far and exits with 4.
+
+```
+f() { timeout -k 5 235 taskset -c 12-31 bin/shardline bench fleet --server-cpus 0-11 --json "$@"; }
+f --kill-leader --duration 215s --campaign simulations --compress 960 --state-bytes 2083
+f --kill-leader --duration 215s --campaign bundles --compress 480 --slots 10000
+f --kill-leader --duration 215s --campaign steered --compress 80 --slots 6000 --machine-slots 8,16
+f --kill-leader --duration 170s --slots 1000000 --work 60s --longest-job 30s --preempt 30 --waves-to 60s --second-copies
+f --duration 150s --warm-up 90s --slots 1000000 --job-length 30m --save-every 1m
+f --duration 150s --warm-up 90s --slots 1000000 --job-length 30m
+f --nodes 6 --duration 90s --warm-up 30s --slots 750 --job-length 1000h --save-every 10s --state-bytes 2000000
+f --nodes 6 --duration 90s --slots 20000 --job-length 1000h --save-every 5m --state-bytes 2000000 --preempt 30 --waves 1 --waves-to 30s --noticed 100 --grace 20s
+```
+
+| Line | Question |
+|---|---|
+| 1 to 3 | `lost_percent` of the three campaigns. The simulations' states shrink with time, so that the servers get the real 133 MB a second, but as 64,000 small saves. |
+| 4 | The million of the table above, and its `last_exit_s`. |
+| 5 and 6 | What 1 KB a minute from a million slots adds to `server_cores`. |
+| 7 | 150 MB a second of large states. |
+| 8 | A wave of 12 GB. If all were stored within the notice, `resumed_runs` is about 6,000, once their jobs have been claimed again. |

@@ -48,7 +48,7 @@ func (m *machine) compute(ctx context.Context, r *run) bool {
 		}
 		select {
 		case <-notice:
-			if notice = nil; m.powered.Err() == nil {
+			if notice = nil; m.powered.Err() == nil && h.now() < h.Duration {
 				j.saveAtNotice(ctx)
 			}
 		default:
