@@ -231,7 +231,7 @@ func TestAJobIsCopiedOnlyIfBothWorkersAllowItAndItsBagIsOpen(t *testing.T) {
 			s.out("job", 0)
 			first.end(first.next(), nil)
 			first.stop()
-			receive(s, first.ended)
+			require.NoError(t, receive(s, first.ended))
 			s.straggle(intJobs, nil, c.holder...)
 			if c.isPaused {
 				_, err := s.Pause(s.ctx, intJobs)
@@ -291,7 +291,7 @@ func TestACopyResumesFromTheSaveAndOnlyItMaySave(t *testing.T) {
 					holder.requireStopped(first)
 					holder.stop()
 					other.stop()
-					receive(s, holder.ended)
+					require.NoError(t, receive(s, holder.ended))
 				}
 				require.NoError(t, receive(s, other.ended))
 				_, err := s.Unpause(s.ctx, intJobs)

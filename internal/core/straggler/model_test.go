@@ -318,8 +318,8 @@ func (m *model) survey() {
 		s.Visit(seen)
 	}
 	found := s.End()
-	if m.known = found.Limits(); m.rules.limits != nil {
-		m.rules.limits(&m.known)
+	if m.known = found.Limits(); m.limits != nil {
+		m.limits(&m.known)
 	}
 	seenAt, copies := map[uint64]uint64{}, m.copies
 	for _, behind := range found.Behind {
@@ -403,6 +403,8 @@ func campaigns(shrink int) []campaign {
 	}
 	return []campaign{
 		short, bundles, long,
+		vary(short, "four jobs a slot", func(c *campaign) { c.work, c.machineSlots = 40*second, 32 }),
+		vary(short, "one job a slot", func(c *campaign) { c.work, c.machineSlots, c.slots = 10*second, 32, 30_000 }),
 		vary(short, "one slot a machine", func(c *campaign) { c.machineSlots = 1 }),
 		vary(short, "half the slots idle", func(c *campaign) { c.trickle, c.work = 0.5, 5*minute }),
 		vary(short, "late hangs", func(c *campaign) { c.slow, c.hung, c.hangsLate = 0, 0.01, true }),

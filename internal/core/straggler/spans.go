@@ -64,28 +64,47 @@ func (s Spans) From(millis uint64) (count uint64) {
 	return count
 }
 
-func (s Spans) total() (millis uint64) {
-	for _, b := range s {
-		millis += b.Start * b.Count
+// Longest needs at least one time.
+func (s Spans) Longest() uint64 { return s[len(s)-1].Start }
+
+// shares gives the share of all spans that have each length, shortest first.
+type shares []share
+
+type share struct{ millis, part float64 }
+
+// estimate is the Kaplan-Meier estimator. Short spans end first, so each running one passes its weight on to those that
+// are longer. The ended ones stand for count spans. A span that has outlasted them all is taken to be as long as the longest.
+func estimate(ended Spans, count uint64, running Spans) shares {
+	scale := float64(count) / float64(ended.From(0))
+	all, reached, open := make(shares, 0, len(ended)), float64(count+running.From(0)), 1.0
+	for _, b := range ended {
+		for ; len(running) > 0 && running[0].Start < b.Start; running = running[1:] {
+			reached -= float64(running[0].Count)
+		}
+		ends := scale * float64(b.Count)
+		part := open * min(ends/reached, 1)
+		all, open, reached = append(all, share{float64(b.Start), part}), open-part, reached-ends
+	}
+	all[len(all)-1].part += open
+	return all
+}
+
+func (all shares) mean() (millis float64) {
+	for _, s := range all {
+		millis += s.millis * s.part
 	}
 	return millis
 }
 
-// Mean is 0 if there are no times.
-func (s Spans) Mean() uint64 { return s.total() / max(s.From(0), 1) }
-
-// Longest needs at least one time.
-func (s Spans) Longest() uint64 { return s[len(s)-1].Start }
-
-// StartOfTail returns the age beyond which lies 1/share of the sum of all the times.
-func (s Spans) StartOfTail(share uint64) uint64 {
-	tail := s.total() / share
-	var count, sum uint64 // of the times above the bucket at hand
-	for _, b := range slices.Backward(s) {
-		if sum-count*b.Start > tail {
+// startOfTail returns the age beyond which lies this part of the sum of all the spans.
+func (all shares) startOfTail(part float64) float64 {
+	tail := part * all.mean()
+	var above, sum float64 // of the spans that are longer than the one at hand
+	for _, s := range slices.Backward(all) {
+		if sum-above*s.millis > tail {
 			break
 		}
-		count, sum = count+b.Count, sum+b.Start*b.Count
+		above, sum = above+s.part, sum+s.millis*s.part
 	}
-	return (sum - tail) / max(count, 1)
+	return (sum - tail) / above
 }

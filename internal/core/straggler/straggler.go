@@ -13,11 +13,11 @@ import "math"
 //msgp:ignore Taker
 
 const (
-	// A job is late at the age beyond which lies 1/workShare of all work. So copies of healthy jobs
+	// A job is late at the age beyond which lies lateShare of all work. So copies of healthy jobs
 	// cost at most that share, even if slots are idle all the time.
-	workShare = 100
+	lateShare = 0.01
 	// Short jobs finish first, so the lengths are trusted only while at most one job, and trustedPercent of the others, outlast that age.
-	trustedPercent = 3
+	trustedPercent = 2
 	// leastMillis keeps a brief stall from making stragglers of short jobs.
 	leastMillis = 500
 	// So many copies of a job may end before the next has to wait.
@@ -97,29 +97,29 @@ func (f *Findings) Add(other *Findings) {
 }
 
 // Limits returns those that follow from the findings of all shards.
-func (f *Findings) Limits() (l Limits) {
-	var isTrusted bool
-	if l.Late, isTrusted = limit(f.Lengths, f.Spent, f.Finished); isTrusted {
-		l.Mean = max(f.Lengths.Mean(), 1)
-	}
+func (f *Findings) Limits() Limits {
+	var l Limits
+	l.Late, l.Mean = limit(f.Lengths, f.Finished, f.Spent, f.Finished)
 	// A save is late for many harmless reasons, so silence gets twice the time.
-	quiet, _ := limit(f.Gaps, f.Silences, f.Finished+f.Spent.From(0))
+	quiet, _ := limit(f.Gaps, f.Gaps.From(0), f.Silences, f.Finished+f.Spent.From(0))
 	l.Quiet = min(2*quiet, Never)
 	return l
 }
 
-// limit returns the time after which one of the running spans is unusually long, among so many jobs.
-func limit(ended, running Spans, jobs uint64) (millis uint64, isTrusted bool) {
+// limit returns the time after which a running span is unusually long among so many jobs, and the spans' mean if that
+// can be trusted. The ended spans stand for count.
+func limit(ended Spans, count uint64, running Spans, jobs uint64) (millis, mean uint64) {
 	if len(ended) == 0 || jobs == 0 {
-		return Never, false
+		return Never, 0
 	}
-	millis = max(ended.StartOfTail(workShare), leastMillis)
+	all := estimate(ended, count, running)
+	millis = max(uint64(all.startOfTail(lateShare)), leastMillis)
 	outlasting := running.From(millis)
 	if outlasting <= 1+jobs*trustedPercent/100 {
-		return millis, true
+		return millis, max(uint64(all.mean()), 1)
 	}
 	// Either much of a small fleet is sick, or the long jobs have yet to finish. The more there are, the likelier is the second.
-	return max(2*ended.Longest(), leastMillis) * max(outlasting, jobs) / jobs, false
+	return max(2*ended.Longest(), leastMillis) * max(outlasting, jobs) / jobs, 0
 }
 
 // Taker is an idle worker.
