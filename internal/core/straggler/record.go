@@ -25,8 +25,8 @@ const (
 
 // Record is what a shard remembers of the finished jobs of one kind. Only its exported fields are saved.
 type Record struct {
-	Finished      uint64
-	Lengths, Gaps Spans
+	Finished, Saves uint64
+	Lengths, Gaps   Spans
 	// LengthCount and LengthMillis are the count and sum of the Lengths, and GapCount counts the Gaps.
 	LengthCount, LengthMillis, GapCount uint64
 
@@ -35,6 +35,11 @@ type Record struct {
 
 // Saved notes a save that has come this long after the last one, or after its run's start.
 func (r *Record) Saved(gap uint64) {
+	r.Saves++
+	r.addGap(gap)
+}
+
+func (r *Record) addGap(gap uint64) {
 	r.Gaps.Add(gap)
 	if r.GapCount++; r.GapCount >= remembered {
 		r.Gaps.halve()
@@ -44,7 +49,7 @@ func (r *Record) Saved(gap uint64) {
 
 // Finish notes the run that has finished a job.
 func (r *Record) Finish(run *Job) {
-	r.Saved(run.Silence)
+	r.addGap(run.Silence)
 	r.Lengths.Add(run.Spent)
 	r.Finished, r.LengthCount, r.LengthMillis = r.Finished+1, r.LengthCount+1, r.LengthMillis+run.Spent
 	if r.LengthCount >= remembered {
@@ -125,7 +130,7 @@ func (s *Survey) End() *Findings {
 
 	scores := []map[uint64]float32{s.running}
 	for _, r := range s.records {
-		f.Add(&Findings{Finished: r.Finished, Lengths: r.Lengths, Gaps: r.Gaps})
+		f.Add(&Findings{Finished: r.Finished, Saves: r.Saves, Lengths: r.Lengths, Gaps: r.Gaps})
 		scores = append(scores, r.scores, r.olderScores)
 	}
 	for _, some := range scores {

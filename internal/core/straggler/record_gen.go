@@ -9,9 +9,10 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Finished)
+	o = msgp.AppendUint64(o, z.Saves)
 	o, err = z.Lengths.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lengths")
@@ -36,13 +37,18 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	z.Finished, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Finished")
+		return
+	}
+	z.Saves, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Saves")
 		return
 	}
 	bts, err = z.Lengths.UnmarshalMsg(bts)
@@ -76,6 +82,6 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Record) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Lengths.Msgsize() + z.Gaps.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Lengths.Msgsize() + z.Gaps.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }

@@ -105,3 +105,141 @@ func (z bucket) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z share) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "millis"
+	o = append(o, 0x82, 0xa6, 0x6d, 0x69, 0x6c, 0x6c, 0x69, 0x73)
+	o = msgp.AppendFloat64(o, z.millis)
+	// string "part"
+	o = append(o, 0xa4, 0x70, 0x61, 0x72, 0x74)
+	o = msgp.AppendFloat64(o, z.part)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *share) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "millis":
+			z.millis, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "millis")
+				return
+			}
+		case "part":
+			z.part, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "part")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z share) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Float64Size + 5 + msgp.Float64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z shares) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		// map header, size 2
+		// string "millis"
+		o = append(o, 0x82, 0xa6, 0x6d, 0x69, 0x6c, 0x6c, 0x69, 0x73)
+		o = msgp.AppendFloat64(o, z[za0001].millis)
+		// string "part"
+		o = append(o, 0xa4, 0x70, 0x61, 0x72, 0x74)
+		o = msgp.AppendFloat64(o, z[za0001].part)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *shares) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(shares, zb0002)
+	}
+	for zb0001 := range *z {
+		var field []byte
+		_ = field
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+		for zb0003 > 0 {
+			zb0003--
+			field, bts, err = msgp.ReadMapKeyZC(bts)
+			if err != nil {
+				err = msgp.WrapError(err, zb0001)
+				return
+			}
+			switch msgp.UnsafeString(field) {
+			case "millis":
+				(*z)[zb0001].millis, bts, err = msgp.ReadFloat64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, zb0001, "millis")
+					return
+				}
+			case "part":
+				(*z)[zb0001].part, bts, err = msgp.ReadFloat64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, zb0001, "part")
+					return
+				}
+			default:
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err, zb0001)
+					return
+				}
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z shares) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (len(z) * (13 + msgp.Float64Size + msgp.Float64Size))
+	return
+}

@@ -77,9 +77,9 @@ func (l Limits) IsSlow(job *Job) bool {
 
 // Findings are what one or more shards know of a pattern's jobs.
 type Findings struct {
-	// Finished counts the jobs that are done. Lengths are those of the recent ones, and Gaps their times between saves.
-	Finished      uint64
-	Lengths, Gaps Spans
+	// Finished and Saves count all that there have been. Lengths are those of the recent jobs, and Gaps their times between saves.
+	Finished, Saves uint64
+	Lengths, Gaps   Spans
 	// Spent and Silences are those of the running jobs.
 	Spent, Silences Spans
 	SlowWorkers     []uint64
@@ -89,7 +89,7 @@ type Findings struct {
 
 // Add takes in another shard's findings, but for its lists.
 func (f *Findings) Add(other *Findings) {
-	f.Finished += other.Finished
+	f.Finished, f.Saves = f.Finished+other.Finished, f.Saves+other.Saves
 	f.Lengths.Merge(other.Lengths)
 	f.Gaps.Merge(other.Gaps)
 	f.Spent.Merge(other.Spent)
@@ -98,11 +98,12 @@ func (f *Findings) Add(other *Findings) {
 
 // Limits returns those that follow from the findings of all shards.
 func (f *Findings) Limits() Limits {
-	var l Limits
+	l := Unknown
 	l.Late, l.Mean = limit(f.Lengths, f.Finished, f.Spent, f.Finished)
-	// A save is late for many harmless reasons, so silence gets twice the time.
-	quiet, _ := limit(f.Gaps, f.Gaps.From(0), f.Silences, f.Finished+f.Spent.From(0))
-	l.Quiet = min(2*quiet, Never)
+	if f.Saves > 0 { // A save is late for many harmless reasons, so silence gets twice the time.
+		quiet, _ := limit(f.Gaps, f.Gaps.From(0), f.Silences, f.Finished+f.Spent.From(0))
+		l.Quiet = min(2*quiet, Never)
+	}
 	return l
 }
 

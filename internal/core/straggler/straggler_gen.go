@@ -9,9 +9,10 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Findings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Finished)
+	o = msgp.AppendUint64(o, z.Saves)
 	o, err = z.Lengths.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lengths")
@@ -55,13 +56,18 @@ func (z *Findings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	z.Finished, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Finished")
+		return
+	}
+	z.Saves, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Saves")
 		return
 	}
 	bts, err = z.Lengths.UnmarshalMsg(bts)
@@ -126,7 +132,7 @@ func (z *Findings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Findings) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Lengths.Msgsize() + z.Gaps.Msgsize() + z.Spent.Msgsize() + z.Silences.Msgsize() + msgp.ArrayHeaderSize + (len(z.SlowWorkers) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Lengths.Msgsize() + z.Gaps.Msgsize() + z.Spent.Msgsize() + z.Silences.Msgsize() + msgp.ArrayHeaderSize + (len(z.SlowWorkers) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
 	for za0002 := range z.Behind {
 		s += z.Behind[za0002].Msgsize()
 	}
