@@ -38,9 +38,11 @@ With one bad disk every other answer is honest, so `vouch_members.pml` needed on
 |---|---|--:|
 | Three voters become five | One, and one | 518,557 |
 | Five become three | One, and one | 954,796 |
+| Three become five | Two, and two | 112,505,940 |
+| Five become three | Two, and two | 143,644,170 |
 | Five swap one in a joint membership | One, and one | 18,978,727 |
 
-With two silent voters of five (`TWO_SILENT`) it fails.
+The searches with two terms need `MEMORY_MB=20000` and a quarter of an hour. With two silent voters of five (`TWO_SILENT`) it fails.
 
 ## Checks
 
