@@ -26,12 +26,19 @@ func TestBuckets(t *testing.T) {
 	store, cluster := s3test.Start(t), startCluster(t)
 	for name, test := range map[string]func(bucketShell){
 		"load": loadFromABucket, "load refusals": bucketLoadRefusals, "killed load": killedLoadFromABucket, "changed object": loadOfAChangedObject,
+		"export": exportToABucket, "drain": drainThroughFaults, "drain refusals": bucketDrainRefusals, "values": drainOfValuesToABucket,
+		"killed drain": drainKilledAtEachRequest(s3test.Drop), "late request": drainKilledAtEachRequest(s3test.None),
+		"overtaken drain": drainOvertakenAtEachRequest, "refused drain": drainRefusedFromEachRequest, "lost record": bucketDrainLosesItsRecordOrSpace,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(newBucketShell(newShell(t, cluster), store))
 		})
 	}
+	t.Run("followers", func(t *testing.T) {
+		t.Parallel()
+		followersOfABucket(t, store)
+	})
 }
 
 func newBucketShell(s *shell, store *s3test.Server) bucketShell {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"os"
 	"slices"
@@ -21,6 +22,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/tools/bulk"
 	"github.com/shardline/shardline/internal/tools/exporter"
+	"github.com/shardline/shardline/internal/tools/storage"
 	"github.com/shardline/shardline/internal/tools/tabular"
 )
 
@@ -51,11 +53,12 @@ files, and with --follow it goes on doing so as results arrive.`,
 		Example: `  shardline export '("result", ?int, ?float)' > results.csv
   shardline export '("result", ?int, ?float)' --top 100 --by 2 --lowest --names kind,molecule,score
   shardline export '("result", ?int, ?float)' --drain -o results.parquet
-  shardline export '("result", ?int, ?float)' --drain --follow -o results/`,
+  shardline export '("result", ?int, ?float)' --drain --follow -o results/
+  shardline export '("result", ?int, ?float)' --drain --follow -o s3://lab/results/`,
 	}
 	var f exportFlags
 	set := cmd.Flags()
-	set.StringVarP(&f.output, "output", "o", "", "write to this `file`; a name that ends in .gz is gzipped, and one that ends in / is a folder")
+	set.StringVarP(&f.output, "output", "o", "", "write to this `file` or s3:// URL; a name that ends in .gz is gzipped, and one that ends in / is a folder")
 	set.StringVar((*string)(&f.Format), "format", "", "csv, tsv, jsonl, parquet, arrow or feather (default: by the file's name, else csv)")
 	set.StringSliceVar(&f.Names, "names", nil, "a name for each field, for a header, JSON keys or Parquet columns")
 	// Verbatim text reaches other programs unchanged. It is off because a
@@ -91,7 +94,7 @@ files, and with --follow it goes on doing so as results arrive.`,
 			return err
 		}
 		if f.salvage {
-			count, err := f.salvageDrain(export)
+			count, err := f.salvageDrain(cmd.Context(), export)
 			return f.report(cmd, flags, count, err)
 		}
 		connected := false
@@ -118,16 +121,16 @@ files, and with --follow it goes on doing so as results arrive.`,
 			_ = bar.Close()
 			return f.report(cmd, flags, count, err)
 		})
-		if !connected && f.drain && (exporter.HasUnfinishedDrain(f.output) || f.folder.HasUnfinishedDrain()) {
+		if !connected && f.drain && (exporter.HasUnfinishedDrain(f.output) || f.folder.HasUnfinishedDrain(cmd.Context())) {
 			return fmt.Errorf("%w\n%s has an unfinished drain; if its space or cluster is gone for good, add --salvage", err, f.output)
 		}
 		return err
 	})
 }
 
-func (f *exportFlags) salvageDrain(export exporter.Export) (uint64, error) {
+func (f *exportFlags) salvageDrain(ctx context.Context, export exporter.Export) (uint64, error) {
 	if f.folder.Path != "" {
-		return export.SalvageFolder(f.folder)
+		return export.SalvageFolder(ctx, f.folder)
 	}
 	return export.Salvage(f.output)
 }
@@ -153,7 +156,7 @@ func (f *exportFlags) report(cmd *cobra.Command, flags *clientFlags, count uint6
 func isStandardOutput(cmd *cobra.Command, path string) bool {
 	stream, isFile := cmd.OutOrStdout().(*os.File)
 	named, err := os.Stat(path)
-	if !isFile || err != nil {
+	if !isFile || err != nil || storage.InBucket(path) {
 		return false
 	}
 	open, err := stream.Stat()
@@ -241,7 +244,11 @@ func (f *exportFlags) prepare(cmd *cobra.Command, flags *clientFlags, pattern *t
 
 // findFolder notes whether the output is a folder, and refuses the flags that do not fit that.
 func (f *exportFlags) findFolder(cmd *cobra.Command) error {
-	info, err := os.Stat(f.output)
+	info, err := storage.Stat(cmd.Context(), f.output)
+	inBucket := storage.InBucket(f.output)
+	if inBucket && err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) { // The keys may be only for writing.
+		return err
+	}
 	isFolder := strings.HasSuffix(f.output, "/") || err == nil && info.IsDir() && !exporter.HasUnfinishedDrain(f.output)
 	switch {
 	case f.folder.Follow && (!f.drain || !isFolder):
@@ -250,6 +257,8 @@ func (f *exportFlags) findFolder(cmd *cobra.Command) error {
 		return errors.New("--every needs --follow, and a time above 0")
 	case isFolder && (!f.drain || f.Format != "" && f.Format != tabular.Parquet):
 		return fmt.Errorf("%s is a folder, which only a drain to Parquet files can fill; name a file", f.output)
+	case inBucket && f.drain && !isFolder:
+		return errors.New("an object cannot be added to, so a drain needs a folder of the bucket, as in -o s3://BUCKET/results/")
 	case isFolder:
 		f.output = strings.TrimSuffix(f.output, "/") + "/"
 		f.folder.Path, f.Format = f.output, tabular.Parquet
@@ -303,6 +312,7 @@ func (f *exportFlags) run(ctx context.Context, cmd *cobra.Command, export export
 	}
 	if f.folder.Follow && !cmd.Flags().Changed("timeout") {
 		export.Space.MaxWait = math.MaxInt64 // a follower outlasts any outage
+		ctx = storage.WithPatience(ctx, math.MaxInt64)
 	}
 	if f.folder.Path != "" {
 		return export.DrainToFolder(ctx, f.folder, status.Cluster)

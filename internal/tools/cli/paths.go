@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -26,6 +27,9 @@ var pathFlags = map[string]pathUse{
 	"output": orStream, "values": localPath, "data": localPath, "restore": localPath, "credentials": localPath,
 	"out": localPath, "cursor-file": localPath, "cpu-profile": localPath, "server-program": localPath,
 }
+
+// bucketFlags lists the flags of single commands that may also name a place in a bucket.
+var bucketFlags = []string{"export --output", "export --values"}
 
 // pathArguments lists the commands whose arguments are paths.
 var pathArguments = map[string]pathUse{
@@ -69,14 +73,18 @@ func checkPathsFirst(cmd *cobra.Command) {
 }
 
 func checkPaths(cmd *cobra.Command, args []string) error {
+	command := strings.TrimPrefix(cmd.CommandPath(), cmd.Root().Name()+" ")
 	for name, use := range pathFlags {
+		if slices.Contains(bucketFlags, command+" --"+name) {
+			use |= orBucket
+		}
 		if flag := cmd.Flags().Lookup(name); flag != nil {
 			if err := use.check(flag.Value.String()); err != nil {
 				return fmt.Errorf("--%s: %w", name, err)
 			}
 		}
 	}
-	use, takesPaths := pathArguments[strings.TrimPrefix(cmd.CommandPath(), cmd.Root().Name()+" ")]
+	use, takesPaths := pathArguments[command]
 	for i := 0; takesPaths && i < len(args); i++ {
 		if err := use.check(args[i]); err != nil {
 			return err

@@ -23,7 +23,9 @@ func TestAURLOrADashNeverBecomesALocalName(t *testing.T) {
 		"token create ann --out PATH", "watch " + results + " --cursor-file PATH", "count " + results + " --credentials PATH",
 		"bench --data PATH", "bench campaign --cpu-profile PATH",
 	}
-	takeBuckets := []string{"load PATH --as job"}
+	takeBuckets := []string{
+		"load PATH --as job", "export " + results + " -o PATH", "export " + results + " --drain -o PATH/", "export " + results + " --drain -o out.csv --values PATH",
+	}
 	refuses := func(command, path, cause string) {
 		s.fails(2, cause, strings.Fields(strings.Replace(command, "PATH", path, 1))...)
 	}

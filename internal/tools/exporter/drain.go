@@ -27,9 +27,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -41,11 +39,8 @@ import (
 	"github.com/shardline/shardline/internal/tools/tabular"
 )
 
-const (
-	saveEvery = 200 * time.Millisecond
-	// parallelAcknowledgements lets one round of consensus carry several.
-	parallelAcknowledgements = 32
-)
+// parallelAcknowledgements lets one round of consensus carry several.
+const parallelAcknowledgements = 32
 
 // Unfinished is the error of a drain that must be run again to complete its file.
 type Unfinished struct{ error }
@@ -55,14 +50,29 @@ func (u Unfinished) Unwrap() error { return u.error }
 // Flawed is the error of a drain that has ended, and whose file may lack rows.
 type Flawed struct{ error }
 
+// destination keeps a drain's rows and its state. It is a file (filedrain.go), or a folder of a bucket (bucketdrain.go).
+type destination interface {
+	// begin prepares for a drain that is not resumed.
+	begin(context.Context) error
+	newWriter() (func(batch []byte) error, error)
+	// save makes the rows so far durable, and then the state. Only then may their takes be acknowledged.
+	save() error
+	isSaveDue(last time.Time) bool
+	// endRound comes before a round's last save.
+	endRound() error
+	// conclude ends a drain that has all its rows, and salvage one that can get no more.
+	conclude() (tuples uint64, err error)
+	salvage() (tuples uint64, err error)
+	// stop returns the error of a drain that cannot go on.
+	stop(cause error) error
+}
+
 type drain struct {
 	Export
+	to      destination
 	path    string
-	file    *drainFile
 	state   drainState
 	resumed bool
-	// saved is the state as it was last written or read.
-	saved []byte
 	// roundTakes, unless it is 0, bounds each new round, and the takes after which a bag may get another.
 	// isCut says that the drain has met such a bound, and so may have left matches.
 	roundTakes uint64
@@ -76,134 +86,42 @@ type drain struct {
 
 func (d *drain) isParquet() bool { return d.Layout.Format == tabular.Parquet }
 
-// Drain moves the waiting matches to the end of the file at path, and counts them.
-// Cluster tells the cluster from others.
-func (e Export) Drain(ctx context.Context, path, cluster string) (uint64, error) {
-	d, err := e.openDrain(path)
-	if err != nil {
-		return 0, err
-	}
-	defer d.close()
-	return d.complete(ctx, cluster)
-}
-
 func (d *drain) complete(ctx context.Context, cluster string) (_ uint64, err error) {
 	if d.state.Converted {
-		return d.conclude()
+		return d.to.conclude()
 	}
 	if d.resumed {
 		err = d.checkOrigin(ctx, cluster)
 	} else if err = d.checkPriorities(ctx); err == nil {
-		err = d.begin(ctx)
+		err = d.to.begin(ctx)
 	}
 	if err == nil {
 		d.state.Cluster, d.state.Space, d.state.Forgets = cluster, d.Space.ID, d.state.Forgets || d.ForgetPriorities
 		if err = d.run(ctx); err == nil {
-			return d.conclude()
+			return d.to.conclude()
 		}
 	} else if !d.resumed || !errors.Is(err, errSpaceGone) {
 		return 0, err
 	}
 	if !errors.Is(err, errSpaceGone) {
-		return 0, d.stop(err)
+		return 0, d.to.stop(err)
 	}
-	count, err := d.salvage()
+	count, err := d.to.salvage()
 	if err == nil && !d.state.Idle {
 		err = Flawed{fmt.Errorf("the space was emptied or dropped before the drain ended; %s has the %d tuples that had arrived", d.path, count)}
 	}
 	return count, err
 }
 
-// Salvage completes the file of an unfinished drain from what that has written, with no cluster.
-func (e Export) Salvage(path string) (uint64, error) {
-	if !HasUnfinishedDrain(path) && !exists(path+spoolSuffix) {
-		return 0, fmt.Errorf("%s has no unfinished drain", path)
-	}
-	d, err := e.openDrain(path)
-	if err != nil {
-		return 0, err
-	}
-	defer d.close()
-	if !d.resumed {
-		if err := d.begin(context.Background()); err != nil {
-			return 0, err
-		}
-	}
-	if !d.state.Idle {
-		d.Note("the batches that were on their way when the drain stopped are not in the file")
-	}
-	return d.salvage()
-}
-
-func (d *drain) salvage() (uint64, error) {
-	earlier := len(d.file.setAside)
-	if !d.state.Converted {
-		if err := d.keepWholeRest(); err != nil {
-			return 0, d.stop(err)
-		}
-	}
-	for _, name := range d.file.setAside[earlier:] {
-		d.Note("the file's end was no whole row, and is in " + name)
-	}
-	d.file.setAside, d.state.Returned = d.file.setAside[:earlier], false
-	return d.conclude()
-}
-
-// conclude writes the Parquet file, if any, and removes the drain's own files.
-func (d *drain) conclude() (uint64, error) {
-	var err error
-	if !d.state.Converted {
-		if err = d.save(); err == nil {
-			err = d.file.cutRest(nil)
-		}
-	}
-	if err == nil {
-		err = d.file.dropOwnMembers()
-	}
-	if err == nil && d.isParquet() {
-		err = d.replaceSpool()
-	}
-	if err == nil && d.isPart() {
-		err = d.keepAsLastPart()
-	}
-	if err == nil {
-		err = errors.Join(os.Remove(d.path+stateSuffix), syncFolder(d.path))
-	}
-	if err != nil {
-		return 0, d.stop(err)
-	}
-	if aside := d.file.setAside; len(aside) > 0 {
-		err = Flawed{fmt.Errorf("%s has all the drain's tuples, but something else had added to it while the drain was unfinished; "+
-			"that is now in %s, perhaps behind copies of the drain's rows", d.path, strings.Join(aside, " and "))}
-	}
+// withLeftovers adds to the outcome of a drain that has ended why it has left matches in the space, if it has.
+func (d *drain) withLeftovers(err error) error {
 	if d.state.Returned {
 		err = Flawed{errors.Join(err, fmt.Errorf("%s has %d tuples, and the drain left the rest in the space: %w", d.path, d.state.Tuples, errPriorities))}
 	}
 	if d.refusal != nil {
 		err = Flawed{errors.Join(err, fmt.Errorf("%s has %d tuples, and the drain left the rest in the space: %w", d.path, d.state.Tuples, d.refusal))}
 	}
-	return d.state.Tuples, err
-}
-
-func (d *drain) replaceSpool() error {
-	if !d.state.Converted || d.file.length > 0 && !d.hasOutput() {
-		if err := d.convert(); err != nil {
-			return err
-		}
-		d.state.Converted = true
-		if err := d.save(); err != nil {
-			return err
-		}
-	}
-	return errors.Join(os.Remove(d.file.file.Name()), syncFolder(d.path))
-}
-
-// close unlocks the file. It removes a spool that a refused drain has made and not used.
-func (d *drain) close() {
-	if d.isParquet() && !d.resumed && d.file.length+d.file.unconfirmed == 0 && exists(d.file.file.Name()) && !exists(d.path+stateSuffix) {
-		_ = os.Remove(d.file.file.Name()) // an empty one does no harm
-	}
-	_ = d.file.file.Close() // save has synced all that counts
+	return err
 }
 
 // run makes a round for each bag. Its first save precedes any take, and also any acknowledgement,
@@ -220,9 +138,9 @@ func (d *drain) run(ctx context.Context) error {
 			d.state.End = d.state.Take + d.roundTakes
 		}
 		bags = bags[1:]
-		err := d.save()
+		err := d.to.save()
 		if err == nil && write == nil {
-			write, err = d.newWriter()
+			write, err = d.to.newWriter()
 		}
 		if err == nil {
 			err = d.round(ctx, write)
@@ -260,17 +178,6 @@ func (d *drain) otherBagsWithMatches(ctx context.Context) (bags [][]byte, err er
 	return bags, nil
 }
 
-func (d *drain) newWriter() (func(batch []byte) error, error) {
-	if d.isParquet() {
-		return d.spool, nil
-	}
-	writer, err := d.Layout.NewWriter(d.file, d.Pattern, d.state.Bytes > 0)
-	if err != nil {
-		return nil, err
-	}
-	return writer.WriteBatch, nil
-}
-
 // round takes from the state's bag until it is empty, and leaves every take saved and acknowledged.
 func (d *drain) round(ctx context.Context, write func(batch []byte) error) error {
 	var takes []session.Awaited
@@ -286,7 +193,7 @@ func (d *drain) round(ctx context.Context, write func(batch []byte) error) error
 	}
 	saved, acknowledged := time.Now(), d.startAcknowledging(ctx)
 	save := func() error {
-		if err := errors.Join(acknowledged(), d.save()); err != nil {
+		if err := errors.Join(acknowledged(), d.to.save()); err != nil {
 			return err
 		}
 		saved, acknowledged = time.Now(), d.startAcknowledging(ctx)
@@ -333,12 +240,12 @@ func (d *drain) round(ctx context.Context, write func(batch []byte) error) error
 		d.state.Tuples += reply.Count
 		d.Progress(reply.Count, reply.Priority)
 		if len(takes) == 0 {
-			if err := d.file.cutRest(nil); err != nil {
+			if err := d.to.endRound(); err != nil {
 				return err
 			}
 			d.state.Idle = true
 		}
-		if len(takes) == 0 || time.Since(saved) > saveEvery {
+		if len(takes) == 0 || d.to.isSaveDue(saved) {
 			if err := save(); err != nil {
 				return err
 			}

@@ -60,7 +60,7 @@ func (b bench) export(fields ...any) Export {
 }
 
 // leave saves the state of a drain that has made no take, after change has seen it.
-func (b bench) leave(e Export, change func(*drain)) {
+func (b bench) leave(e Export, change func(*fileDrain)) {
 	d, err := e.openDrain(b.path)
 	require.NoError(b, err)
 	defer d.close()
@@ -80,7 +80,7 @@ func TestADrainGoesOnElsewhereFromTheStartOfARound(t *testing.T) {
 		b.out(name, 1, -7.5)
 		b.out(name, 2, -11)
 		e := b.export(name, tuple.Int, tuple.Float)
-		b.leave(e, func(d *drain) {
+		b.leave(e, func(d *fileDrain) {
 			write, err := d.newWriter()
 			require.NoError(t, err)
 			d.state.startRound(e.Bags[0])
@@ -99,7 +99,7 @@ func TestADrainThatMeetsAMemberLeavesItAndCanGoOn(t *testing.T) {
 	b := newBench(t)
 	b.out("r", 1)
 	e := b.export("r", tuple.Int)
-	b.leave(e, func(d *drain) { d.state.startRound(d.bags()[0]) })
+	b.leave(e, func(d *fileDrain) { d.state.startRound(d.bags()[0]) })
 	_, err := b.space.Call(t.Context(), wire.Request{Op: wire.OpOut, Tuples: wire.Schedule{Priority: 5}.AppendGroup(nil, b.encode("last"), b.encode("r", 2))})
 	require.NoError(t, err)
 	_, err = e.Drain(t.Context(), b.path, "cluster")
@@ -144,7 +144,7 @@ func TestATakeThatWasPutBackIsNotAlsoWritten(t *testing.T) {
 	b := newBench(t)
 	b.outAt(5, "r", 1)
 	e := b.export("r", tuple.Int)
-	b.leave(e, func(d *drain) {
+	b.leave(e, func(d *fileDrain) {
 		take, err := b.space.Call(t.Context(), d.request(wire.OpInp, 0))
 		require.NoError(t, err)
 		var saved drainState
@@ -164,7 +164,7 @@ func TestADrainOfTheReleaseKnowsItsRowsInOtherMembers(t *testing.T) {
 		b.out("r", 1)
 		e := b.export("r", tuple.Int)
 		e.Layout.Gzip = true
-		b.leave(e, func(d *drain) {
+		b.leave(e, func(d *fileDrain) {
 			zip, err := gzip.NewWriterLevel(d.file, gzip.BestCompression)
 			require.NoError(t, err)
 			_, err = zip.Write([]byte(rest))
@@ -181,7 +181,9 @@ func TestADrainOfTheReleaseKnowsItsRowsInOtherMembers(t *testing.T) {
 func TestADrainNamesWhatAnEarlierRunSetAside(t *testing.T) {
 	b := newBench(t)
 	e := b.export("r", tuple.Int)
-	b.leave(e, func(d *drain) { require.NoError(t, d.file.copyAside(strings.NewReader("other\n"), d.file.asidePrefix)) })
+	b.leave(e, func(d *fileDrain) {
+		require.NoError(t, d.file.copyAside(strings.NewReader("other\n"), d.file.asidePrefix))
+	})
 	_, err := e.Drain(t.Context(), b.path, "cluster")
 	require.ErrorContains(t, err, "r.csv.set-aside-")
 }
@@ -212,7 +214,7 @@ func TestADrainOfRelease01IsCompleted(t *testing.T) {
 	b.out("r", 1, -7.5)
 	b.out("r", 2, -11)
 	e := b.export("r", tuple.Int, tuple.Float)
-	b.leave(e, func(d *drain) {
+	b.leave(e, func(d *fileDrain) {
 		_, err := b.space.Call(t.Context(), d.request(wire.OpInp, 0))
 		require.NoError(t, err)
 		d.state.Bag, d.state.Fingerprint = nil, ""
@@ -231,7 +233,7 @@ func TestPartsEndAtTheirBoundAndLoseNoTake(t *testing.T) {
 	b.path = folder.Path + hiddenPart
 	e := b.export("r", tuple.Int)
 	e.Layout.Format = tabular.Parquet
-	b.leave(e, func(d *drain) {
+	b.leave(e, func(d *fileDrain) {
 		d.state.End = 6
 		for take := range d.state.End {
 			b.out("r", take)
@@ -274,7 +276,7 @@ func TestASpoolOfRowsIsContinuedWithColumns(t *testing.T) {
 		require.NoError(t, err)
 		e := b.export("result", tuple.Int)
 		e.Layout.Format = tabular.Parquet
-		b.leave(e, func(d *drain) {
+		b.leave(e, func(d *fileDrain) {
 			require.NoError(t, d.spool(rows))
 			require.NoError(t, d.file.file.Truncate(d.file.length-cut))
 		})
@@ -286,7 +288,7 @@ func TestASpoolOfRowsIsContinuedWithColumns(t *testing.T) {
 		d.close()
 		_, err = e.Drain(t.Context(), b.path, "cluster")
 		require.NoError(t, err)
-		file, err := tabular.SummarizeParquet(b.path)
+		file, err := tabular.SummarizeParquet(t.Context(), b.path)
 		require.NoError(t, err)
 		require.EqualValues(t, 100, file.Rows)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/tools/storage"
 )
 
 const stateSuffix = ".drain"
@@ -57,6 +58,22 @@ type drainState struct {
 	Converted bool `json:"converted,omitempty"`
 }
 
+func (e Export) newState() drainState {
+	return drainState{ID: rand.Text(), Pattern: notation.Text(e.Pattern.Encoded), Layout: fmt.Sprintf("%+v", e.Layout), Bag: e.Pattern.Encoded}
+}
+
+// resume goes on from a saved state, if that is of the same command.
+func (d *drain) resume(saved drainState) error {
+	wanted := d.state
+	if d.state, d.resumed = saved, true; saved.Bag == nil { // Release 0.1 took only the pattern's own matches, and saved no bag.
+		d.state.Bag = wanted.Bag
+	}
+	if saved.Pattern != wanted.Pattern || saved.Layout != wanted.Layout {
+		return fmt.Errorf("%s holds an unfinished drain of %s; finish it with the same pattern and options", d.path, saved.Pattern)
+	}
+	return nil
+}
+
 func (s *drainState) startRound(bag []byte) {
 	if !slices.Equal(bag, s.Bag) {
 		s.EarlierBag, s.Bag = s.Bag, bag
@@ -79,14 +96,15 @@ func exists(path string) bool {
 }
 
 // HasUnfinishedDrain reports whether a drain to path has begun and not ended.
-func HasUnfinishedDrain(path string) bool { return exists(drainPath(path) + stateSuffix) }
+func HasUnfinishedDrain(path string) bool {
+	return !storage.InBucket(path) && exists(drainPath(path)+stateSuffix)
+}
 
 // openDrain locks the file at path, and returns to the last saved point of its drain, if it has one.
 // It writes nothing to the file.
-func (e Export) openDrain(path string) (d *drain, err error) {
-	d = &drain{Export: e, path: drainPath(path), state: drainState{
-		ID: rand.Text(), Pattern: notation.Text(e.Pattern.Encoded), Layout: fmt.Sprintf("%+v", e.Layout), Bag: e.Pattern.Encoded,
-	}}
+func (e Export) openDrain(path string) (d *fileDrain, err error) {
+	d = &fileDrain{drain: drain{Export: e, path: drainPath(path), state: e.newState()}}
+	d.to = d
 	switch {
 	case openedAs(path) != nil:
 		return nil, fmt.Errorf("%s is a stream of this program, so a drain could lose tuples in it; name a file", path)
@@ -111,8 +129,8 @@ func (e Export) openDrain(path string) (d *drain, err error) {
 	return d, nil
 }
 
-func (d *drain) loadState() error {
-	name, statePath, wanted := d.file.file.Name(), d.path+stateSuffix, d.state
+func (d *fileDrain) loadState() error {
+	name, statePath := d.file.file.Name(), d.path+stateSuffix
 	saved, err := os.ReadFile(statePath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -120,16 +138,15 @@ func (d *drain) loadState() error {
 	if err != nil {
 		return err
 	}
-	d.state, d.resumed, d.saved = drainState{}, true, saved
-	if err := json.Unmarshal(saved, &d.state); err != nil {
+	var found drainState
+	d.resumed, d.saved = true, saved
+	if err := json.Unmarshal(saved, &found); err != nil {
 		return fmt.Errorf("%s is damaged: %w", statePath, err)
 	}
-	if d.state.Bag == nil { // Release 0.1 took only the pattern's own matches, and saved no bag.
-		d.state.Bag = wanted.Bag
+	if err := d.resume(found); err != nil {
+		return err
 	}
 	switch s := d.state; {
-	case s.Pattern != wanted.Pattern || s.Layout != wanted.Layout:
-		return fmt.Errorf("%s holds an unfinished drain of %s; finish it with the same pattern and options", d.path, s.Pattern)
 	case s.Converted:
 		return nil
 	case d.file.length < s.Bytes:
@@ -147,7 +164,7 @@ func (d *drain) loadState() error {
 }
 
 // begin prepares the file of a new drain. A spool that has lost its state is the only copy of its tuples, so it is continued.
-func (d *drain) begin(ctx context.Context) error {
+func (d *fileDrain) begin(ctx context.Context) error {
 	if d.file.length == 0 {
 		return nil
 	}
@@ -184,7 +201,7 @@ func (i interruptible) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 // keepWholeRest accepts the whole tuples behind the saved length, for a drain that cannot ask for them again.
-func (d *drain) keepWholeRest() error {
+func (d *fileDrain) keepWholeRest() error {
 	if d.isParquet() {
 		survey, err := surveySpool(d.file.rest(), d.Pattern)
 		if errors.Is(err, errOtherTuples) {
@@ -210,7 +227,7 @@ func (d *drain) keepWholeRest() error {
 	return d.file.cutRest(nil)
 }
 
-func (d *drain) save() (err error) {
+func (d *fileDrain) save() (err error) {
 	if err := d.file.sync(); err != nil {
 		return err
 	}
@@ -229,7 +246,7 @@ func (d *drain) save() (err error) {
 }
 
 func writeState(path string, state []byte) error {
-	return replaceFile(path, func(w io.Writer) error {
+	return replaceFile(context.Background(), path, func(w io.Writer) error {
 		_, err := w.Write(state)
 		return err
 	})

@@ -16,7 +16,7 @@ import (
 var errRowsLost = errors.New("those rows are lost unless you have a copy")
 
 // stop returns the error of a drain that cannot go on. That is Unfinished only if a later run can complete the file.
-func (d *drain) stop(cause error) error {
+func (d *fileDrain) stop(cause error) error {
 	if !d.state.Converted {
 		if displaced := d.file.checkPlace(); displaced != nil && !errors.Is(cause, displaced) {
 			cause = errors.Join(cause, displaced)
@@ -37,7 +37,7 @@ func (d *drain) stop(cause error) error {
 
 // restoreState writes the last saved state again if it is gone. If another drain may be using
 // its name by now, it writes it to a file of its own, and returns that.
-func (d *drain) restoreState() (aside string, err error) {
+func (d *fileDrain) restoreState() (aside string, err error) {
 	found, err := os.ReadFile(d.path + stateSuffix)
 	if d.saved == nil || bytes.Contains(found, []byte(d.state.ID)) {
 		return "", nil

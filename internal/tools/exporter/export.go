@@ -8,11 +8,10 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/tools/bulk"
+	"github.com/shardline/shardline/internal/tools/storage"
 	"github.com/shardline/shardline/internal/tools/tabular"
 )
 
@@ -107,8 +106,8 @@ func (e Export) WriteFile(ctx context.Context, path string) (count uint64, err e
 	}
 	for tries := 1; ; tries++ {
 		var canRepeat bool
-		err = replaceFile(path, func(w io.Writer) error {
-			_, canRepeat = w.(*renameio.PendingFile)
+		err = replaceFile(ctx, path, func(w io.Writer) error {
+			_, canRepeat = w.(storage.Draft)
 			count, err = e.Write(ctx, w)
 			return err
 		})

@@ -89,7 +89,7 @@ func TestAFollowerWithValuesLeavesItsBacklogWhenToldToStop(t *testing.T) {
 	require.NoError(t, err)
 	require.Positive(t, left)
 	require.EqualValues(t, backlog, count+left)
-	require.False(t, folder.HasUnfinishedDrain())
+	require.False(t, folder.HasUnfinishedDrain(t.Context()))
 }
 
 // The relay makes the probe for text wait, as a shard without a leader does.

@@ -1,6 +1,7 @@
 package exporter
 
 import (
+	"context"
 	"errors"
 	"io"
 	"os"
@@ -9,15 +10,20 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/shardline/shardline/internal/sys/durable"
+	"github.com/shardline/shardline/internal/tools/storage"
 )
+
+const filePermissions = 0o666
 
 // replaceFile durably gives path the content that write produces, or leaves it as it
 // was. A device, a named pipe or one of the program's own streams is simply written to.
-func replaceFile(path string, write func(io.Writer) error) error {
+func replaceFile(ctx context.Context, path string, write func(io.Writer) error) error {
+	if storage.InBucket(path) {
+		return storage.Replace(ctx, path, filePermissions, write)
+	}
 	if stream := openedAs(path); stream != nil {
 		return write(stream)
 	}
@@ -28,22 +34,7 @@ func replaceFile(path string, write func(io.Writer) error) error {
 		}
 		return errors.Join(write(file), file.Close())
 	}
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
-	}
-	file, err := renameio.NewPendingFile(path,
-		renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o666), renameio.WithExistingPermissions())
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Cleanup() }()
-	if err := write(file); err != nil {
-		return err
-	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
-		return err
-	}
-	return syncFolder(path)
+	return storage.Replace(ctx, path, filePermissions, write)
 }
 
 // descriptor writes to a stream that the program was started with.

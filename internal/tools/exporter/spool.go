@@ -7,6 +7,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -27,7 +28,7 @@ import (
 const spoolSuffix, batchLengthBytes = ".drain-tuples", 4
 
 // spool passes over a batch that an earlier run has written. That may have had the same rows in other column blocks.
-func (d *drain) spool(batch []byte) error {
+func (d *fileDrain) spool(batch []byte) error {
 	if d.file.unconfirmed > 0 {
 		old, err := wire.ReadFrame(bufio.NewReader(d.file.rest()), limits.FrameBytes)
 		if _, _, malformed := tuple.CheckMixed(old); err == nil && malformed == nil && bytes.Equal(tuple.Rows(old), tuple.Rows(batch)) {
@@ -112,7 +113,7 @@ func (s *spoolSurvey) add(fields []tuple.Field) bool {
 }
 
 // convert writes the spool's tuples as the output. It widens the pattern's columns only if a tuple needs that.
-func (d *drain) convert() error {
+func (d *fileDrain) convert() error {
 	if err := d.convertTo(d.Pattern); !errors.Is(err, tabular.ErrOtherColumns) {
 		return err
 	}
@@ -130,7 +131,7 @@ func (d *drain) convert() error {
 }
 
 // convertTo gives the file its name only once it has been read back.
-func (d *drain) convertTo(columns *tuple.Pattern) error {
+func (d *fileDrain) convertTo(columns *tuple.Pattern) error {
 	file, err := renameio.NewPendingFile(d.path, renameio.WithTempDir(filepath.Dir(d.path)), renameio.WithPermissions(0o666))
 	if err != nil {
 		return err
@@ -146,7 +147,7 @@ func (d *drain) convertTo(columns *tuple.Pattern) error {
 	if err := errors.Join(writer.Close(), file.Sync()); err != nil {
 		return err
 	}
-	if written, err := tabular.SummarizeParquet(file.Name()); err != nil || written.Rows != d.state.Tuples {
+	if written, err := tabular.SummarizeParquet(context.Background(), file.Name()); err != nil || written.Rows != d.state.Tuples {
 		return cmp.Or(err, fmt.Errorf("%s would have %d rows for %d tuples", d.path, written.Rows, d.state.Tuples))
 	}
 	// A link replaces nothing. Some file systems have none, and the name may be that of the drain's own earlier file.
@@ -162,21 +163,21 @@ func (d *drain) convertTo(columns *tuple.Pattern) error {
 }
 
 // output returns the summary of the Parquet file that has the output's name, if there is one.
-func (d *drain) output() (_ tabular.ParquetSummary, found bool) {
+func (d *fileDrain) output() (_ tabular.ParquetSummary, found bool) {
 	if info, err := os.Stat(d.path); err != nil || !info.Mode().IsRegular() {
 		return tabular.ParquetSummary{}, false
 	}
-	summary, err := tabular.SummarizeParquet(d.path)
+	summary, err := tabular.SummarizeParquet(context.Background(), d.path)
 	return summary, err == nil
 }
 
-func (d *drain) mayReplaceOutput() bool {
+func (d *fileDrain) mayReplaceOutput() bool {
 	output, _ := d.output()
 	return !exists(d.path) || output.DrainID == d.state.ID || d.isPart()
 }
 
 // hasOutput reports whether the file is still there that an earlier run wrote. Releases before 0.5 put no ID in it.
-func (d *drain) hasOutput() bool {
+func (d *fileDrain) hasOutput() bool {
 	output, found := d.output()
 	return found && output.Rows == d.state.Tuples && cmp.Or(output.DrainID, d.state.ID) == d.state.ID
 }

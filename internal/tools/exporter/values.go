@@ -21,6 +21,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/valueref"
 	"github.com/shardline/shardline/internal/sys/durable"
+	"github.com/shardline/shardline/internal/tools/storage"
 )
 
 // A drain may take along the large values that its tuples refer to. Each is deleted only once its file is durable, and
@@ -37,13 +38,13 @@ type ValueFolder struct {
 
 // GetValue writes a value to a file that appears only once it is whole.
 func GetValue(ctx context.Context, client values.Client, ref valueref.Ref, path string) error {
-	return replaceFile(path, func(w io.Writer) error { return client.Get(ctx, ref, w) })
+	return replaceFile(ctx, path, func(w io.Writer) error { return client.Get(ctx, ref, w) })
 }
 
 // Open makes the folder, and holds a shared lock on it until release. If no other drain has one,
 // it first removes the unfinished files of those that were killed.
 func (f ValueFolder) Open() (release func(), err error) {
-	if f.Path == "" {
+	if f.Path == "" || storage.InBucket(f.Path) {
 		return func() {}, nil
 	}
 	if err := durable.MakeDir(vfs.Default, f.Path); err != nil {
@@ -115,11 +116,11 @@ func (e Export) takeValues(ctx context.Context, batch []byte) error {
 }
 
 func (e Export) takeValue(ctx context.Context, ref valueref.Ref) (err error) {
-	client, path := e.Space.Values(), filepath.Join(e.Values.Path, ref.String())
-	if info, statErr := os.Stat(path); statErr == nil && uint64(info.Size()) == ref.Size {
+	client, path := e.Space.Values(), storage.Join(e.Values.Path, ref.String())
+	if info, statErr := storage.Stat(ctx, path); statErr != nil || uint64(info.Size()) != ref.Size {
+		err = replaceFile(ctx, path, func(w io.Writer) error { return client.Fetch(ctx, ref, io.MultiWriter(w, e.headway)) })
+	} else if !storage.InBucket(path) {
 		err = syncFolder(path)
-	} else {
-		err = replaceFile(path, func(w io.Writer) error { return client.Fetch(ctx, ref, io.MultiWriter(w, e.headway)) })
 	}
 	if err == nil {
 		_, err = client.Delete(ctx, ref)

@@ -1,16 +1,19 @@
 package tabular
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"os"
+	"io/fs"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/encoding"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/shardline/shardline/internal/tools/storage"
 )
 
 // parquetFile shows the library each row group as a file of its own, since that takes all
@@ -52,18 +55,16 @@ type ParquetSummary struct {
 }
 
 // SummarizeParquet reads a file's footer.
-func SummarizeParquet(path string) (s ParquetSummary, err error) {
-	file, err := os.Open(path)
+func SummarizeParquet(ctx context.Context, path string) (s ParquetSummary, err error) {
+	file, size, err := storage.Open(ctx, path)
 	if err != nil {
 		return s, err
 	}
 	defer func() { _ = file.Close() }() // it was only read
-	size, err := file.Seek(0, io.SeekEnd)
-	if err != nil {
-		return s, err
-	}
 	f, err := readParquetFooter(file, size)
-	if err != nil {
+	if _, unreadable := errors.AsType[*fs.PathError](err); unreadable || err != nil && ctx.Err() != nil {
+		return s, err
+	} else if err != nil {
 		return s, fmt.Errorf("%s: %w", path, Parquet.damaged(err))
 	}
 	s.Rows = uint64(f.footer.NumRows)

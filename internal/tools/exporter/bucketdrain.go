@@ -1,0 +1,302 @@
+package exporter
+
+// In a bucket, one record has the drain's state, so any machine can go on from it. Rows go straight into the upload
+// of a part, and each save that has new rows ends one:
+//
+//  1. The part is stored under a hidden name that no other run uses, and its footer is read back.
+//  2. One conditional write replaces the record, with the new state and that name. This commits the part.
+//  3. The part is moved to its own name. A run that finds a name in the record first repeats this step.
+//
+// Only then are the part's takes acknowledged. Until step 2, a later run repeats them into a part of its own.
+//
+// A bucket has no lock, and a dead drain looks like a slow one. So a new run takes over by its first save, and the
+// earlier one fails at its next. Until then that makes only takes which the new one repeats (drain.go), and it
+// commits and acknowledges no further one. models/bucket_drain.pml checks this.
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline/internal/sys/pace"
+	"github.com/shardline/shardline/internal/tools/storage"
+	"github.com/shardline/shardline/internal/tools/tabular"
+)
+
+const (
+	recordName = ".drain"
+	// stagedPrefix starts the hidden names of parts.
+	stagedPrefix = ".next-"
+)
+
+// folderRecord is all that drains know of a folder in a bucket.
+type folderRecord struct {
+	// Run is the process that wrote the record.
+	Run     string `json:"run"`
+	Columns string `json:"columns"`
+	// Unfinished is the state of a drain that has not ended.
+	Unfinished *drainState `json:"unfinished,omitempty"`
+	// Committed may still have its hidden name.
+	Committed *stagedPart `json:"committed,omitempty"`
+	// Last has the final state of the last drain from each space.
+	Last map[uint64]*drainState `json:"last,omitempty"`
+}
+
+type stagedPart struct {
+	Hidden string `json:"hidden"`
+	Name   string `json:"name"`
+	Rows   uint64 `json:"rows"`
+}
+
+// bucketFolder is a partFolder in a bucket.
+type bucketFolder struct {
+	Folder
+	run    string
+	stored *storage.Record
+	record folderRecord
+	// published counts the rows that have become visible since writePart began.
+	published uint64
+	// isTidy is set once the run has looked for strays. Those are the hidden parts of other runs, which none can
+	// commit once this one has replaced the record that it read before it listed them.
+	isTidy bool
+	strays []string
+}
+
+func (f *bucketFolder) close()             {}
+func (f *bucketFolder) isUnfinished() bool { return f.record.Unfinished != nil }
+
+func (f *bucketFolder) lastPart(space uint64) (*drainState, string, error) {
+	return f.record.Last[space], f.Path + recordName, nil
+}
+
+func (f *bucketFolder) read(ctx context.Context) (err error) {
+	var content json.RawMessage
+	if f.stored == nil {
+		f.stored, content, err = storage.OpenRecord(ctx, f.Path+recordName)
+	} else {
+		content, err = f.stored.Read(ctx)
+	}
+	if f.record, f.strays = (folderRecord{}), nil; err != nil || content == nil {
+		return err
+	}
+	if err := json.Unmarshal(content, &f.record); err != nil {
+		return fmt.Errorf("%s is damaged: %w", f.Path+recordName, err)
+	}
+	return nil
+}
+
+// adopt reads the record, and refuses a folder whose parts have other columns.
+func (f *bucketFolder) adopt(ctx context.Context, e Export) error {
+	if err := f.read(ctx); err != nil {
+		return err
+	}
+	found, wanted := f.record.Columns, e.Layout.Columns(e.Pattern)
+	if f.record.Columns = wanted; found == "" || found == wanted {
+		return nil
+	}
+	entries, err := storage.ReadDir(ctx, f.Path)
+	if err == nil && (f.isUnfinished() || slices.ContainsFunc(entries, isPart)) {
+		return f.errOtherColumns(found, wanted)
+	}
+	return err
+}
+
+// write replaces the record, and then does what that allows.
+func (f *bucketFolder) write(ctx context.Context) error {
+	f.record.Run = f.run
+	if err := f.stored.Write(ctx, f.record); err != nil {
+		return err
+	}
+	for ; len(f.strays) > 0; f.strays = f.strays[1:] {
+		if err := storage.Remove(ctx, f.Path+f.strays[0]); err != nil {
+			return err
+		}
+	}
+	return f.publish(ctx)
+}
+
+func (f *bucketFolder) publish(ctx context.Context) error {
+	part := f.record.Committed
+	if part == nil {
+		return nil
+	}
+	if err := storage.Move(ctx, f.Path+part.Hidden, f.Path+part.Name); err != nil {
+		return err
+	}
+	f.record.Committed, f.published = nil, f.published+part.Rows
+	return nil
+}
+
+func (f *bucketFolder) findStrays(ctx context.Context) error {
+	if f.isTidy {
+		return nil
+	}
+	entries, err := storage.ReadDir(ctx, f.Path)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), stagedPrefix) {
+			f.strays = append(f.strays, entry.Name())
+		}
+	}
+	f.isTidy = true
+	return err
+}
+
+func (f *bucketFolder) writePart(ctx context.Context, e Export, complete func(*drain) error) (uint64, error) {
+	f.published = 0
+	if err := f.adopt(ctx, e); err != nil {
+		return 0, err
+	}
+	d := &bucketDrain{drain: drain{Export: e, path: f.Path, state: e.newState()}, ctx: ctx, folder: f}
+	if d.to = d; f.isUnfinished() {
+		if err := d.resume(*f.record.Unfinished); err != nil {
+			return 0, err
+		}
+	}
+	err := f.publish(ctx)
+	if err == nil {
+		err = f.findStrays(ctx)
+	}
+	if err != nil {
+		return f.published, d.stop(err)
+	}
+	err = complete(&d.drain)
+	if d.part != nil {
+		d.part.Discard()
+	}
+	return f.published, err
+}
+
+func (f *bucketFolder) salvagePart(ctx context.Context, e Export) (uint64, error) {
+	return f.writePart(ctx, e, func(d *drain) error {
+		if d.resumed && !d.state.Idle {
+			d.Note("the batches that were on their way when the drain stopped are not in the folder")
+		}
+		_, err := d.to.salvage()
+		return err
+	})
+}
+
+// bucketDrain is a drain to a folder of a bucket.
+type bucketDrain struct {
+	drain
+	ctx    context.Context
+	folder *bucketFolder
+	// part has the rows since the last save, if there are any.
+	part *partUpload
+	// hasSaved is set before the run's first take.
+	hasSaved bool
+	// failure ends all saving, since the state may then be ahead of the rows.
+	failure error
+}
+
+type partUpload struct {
+	storage.Draft
+	rows   tabular.Writer
+	hidden string
+}
+
+func (d *bucketDrain) begin(context.Context) error { return nil }
+func (d *bucketDrain) endRound() error             { return nil }
+
+// isSaveDue leaves saves to the ends of rounds, since more would make small parts.
+func (d *bucketDrain) isSaveDue(time.Time) bool { return false }
+
+func (d *bucketDrain) newWriter() (func(batch []byte) error, error) {
+	return func(batch []byte) error {
+		if d.failure == nil && len(batch) > 0 {
+			d.failure = d.addRows(batch)
+		}
+		return d.failure
+	}, nil
+}
+
+func (d *bucketDrain) addRows(batch []byte) error {
+	if d.part == nil {
+		id := rand.Text()
+		draft, err := storage.For(d.path).Create(d.ctx, d.path+stagedPrefix+id, filePermissions)
+		if err != nil {
+			return err
+		}
+		d.part = &partUpload{Draft: draft, hidden: stagedPrefix + id}
+		if d.part.rows, err = d.Layout.NewParquetWriter(draft, d.Pattern, id); err != nil {
+			return err
+		}
+	}
+	d.state.Bytes += int64(len(batch))
+	return d.part.rows.WriteBatch(batch)
+}
+
+func (d *bucketDrain) save() error {
+	if d.failure == nil && d.part != nil {
+		d.failure = d.stagePart()
+	}
+	if d.failure == nil {
+		d.folder.record.Unfinished = new(d.state)
+		d.failure = d.folder.write(d.ctx)
+	}
+	d.hasSaved = d.hasSaved || d.failure == nil
+	return d.failure
+}
+
+// stagePart stores the part, and names it for the next record once it has been read back.
+func (d *bucketDrain) stagePart() error {
+	if err := d.part.rows.Close(); err != nil {
+		return err
+	}
+	if err := d.part.Commit(); err != nil {
+		return err
+	}
+	staged := &stagedPart{Hidden: d.part.hidden, Name: newPartName(), Rows: d.state.Tuples - d.folder.record.Unfinished.Tuples}
+	stored, err := tabular.SummarizeParquet(d.ctx, d.path+staged.Hidden)
+	if err != nil || stored.Rows != staged.Rows {
+		return cmp.Or(err, fmt.Errorf("%s has %d rows for %d tuples", d.path+staged.Hidden, stored.Rows, staged.Rows))
+	}
+	d.part.Discard()
+	d.part, d.folder.record.Committed = nil, staged
+	return nil
+}
+
+func (d *bucketDrain) salvage() (uint64, error) {
+	if err := d.save(); err != nil {
+		return 0, d.stop(err)
+	}
+	d.state.Returned = false
+	return d.conclude()
+}
+
+// conclude follows a save of all the rows.
+func (d *bucketDrain) conclude() (uint64, error) {
+	record := &d.folder.record
+	if record.Unfinished = nil; d.state.Take > 0 {
+		if record.Last == nil {
+			record.Last = map[uint64]*drainState{}
+		}
+		record.Last[d.state.Space] = new(d.state)
+	}
+	if err := d.folder.write(d.ctx); err != nil {
+		return 0, d.stop(err)
+	}
+	return d.state.Tuples, d.withLeftovers(nil)
+}
+
+// stop looks who has the record, since the cluster refuses the takes that another run has acknowledged.
+func (d *bucketDrain) stop(cause error) error {
+	now := &bucketFolder{Folder: d.folder.Folder}
+	looking, cancel := pace.Outlive(storage.WithPatience(d.ctx, lastLookWait), lastLookWait)
+	defer cancel()
+	if errors.Is(cause, storage.ErrOvertaken) || d.hasSaved && now.read(looking) == nil && cmp.Or(now.record.Run, d.folder.run) != d.folder.run {
+		return Flawed{fmt.Errorf("another drain has taken %s over, and goes on from where this one was; nothing is lost", d.path)}
+	}
+	if !d.hasSaved && !d.resumed {
+		return cause
+	}
+	return Unfinished{cause}
+}
+
+const lastLookWait = 2 * time.Second
