@@ -71,7 +71,7 @@ func TestAnInterruptedBackupLeavesNothing(t *testing.T) {
 	taker, dir := newTaker(t, cluster.Addrs()...), t.TempDir()
 	ctx, cancel := context.WithCancel(t.Context())
 	taker.Progress = func(int) {
-		_, err := backup.Open(dir)
+		_, err := backup.Open(t.Context(), dir)
 		assert.ErrorContains(t, err, "never finished")
 		_, err = taker.Take(ctx, dir)
 		assert.ErrorContains(t, err, "a folder of its own")
@@ -127,7 +127,7 @@ func TestABadBackupIsRefused(t *testing.T) {
 			if test.change != nil {
 				require.NoError(t, os.WriteFile(path, test.change(content), 0o600))
 			}
-			b, err := backup.Open(dir)
+			b, err := backup.Open(t.Context(), dir)
 			if err == nil {
 				require.ErrorContains(t, b.Verify(t.Context(), func(int) {}), test.cause)
 				err = b.Restore(t.Context(), dataDir, 0, func(int) {})
@@ -143,7 +143,7 @@ func TestAKilledRestoreNeverServesAndCanBeRepeated(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 4})
 	written := writeSample(t, connect(t, cluster), "sample")
-	b, err := backup.Open(take(t, newTaker(t, cluster.Addrs()...)))
+	b, err := backup.Open(t.Context(), take(t, newTaker(t, cluster.Addrs()...)))
 	require.NoError(t, err)
 
 	// A copy of the folder made midway is what a kill would leave.
@@ -170,7 +170,7 @@ func TestARestoreKeepsPrioritiesAndDelays(t *testing.T) {
 	}
 	held, err := client.Claim(ctx, jobs, longLease...)
 	require.NoError(t, err)
-	b, err := backup.Open(take(t, newTaker(t, cluster.Addrs()...)))
+	b, err := backup.Open(t.Context(), take(t, newTaker(t, cluster.Addrs()...)))
 	require.NoError(t, err)
 	options := localcluster.Options{Dir: t.TempDir(), Nodes: 1}
 	require.NoError(t, b.Restore(ctx, options.DataDir(0), 0, func(int) {}))

@@ -1,10 +1,11 @@
-// Package backup writes a running cluster to a folder, and checks and restores such
+// Package backup writes a running cluster to a folder, which may be in a bucket, and checks and restores such
 // folders. docs/internals/formats.md describes them.
 package backup
 
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -16,17 +17,14 @@ import (
 	"io"
 	"io/fs"
 	"iter"
-	"os"
-	"path/filepath"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/google/renameio/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/wire"
-	"github.com/shardline/shardline/internal/sys/durable"
+	"github.com/shardline/shardline/internal/tools/storage"
 )
 
 // FormatVersion is the latest format of a backup. A backup's format is the version of
@@ -37,6 +35,8 @@ const (
 	manifestName = "backup.json"
 	// maxChunkBytes is far above any chunk, and bounds what a damaged length can allocate.
 	maxChunkBytes = 64 << 20
+	// permissions keep other users from the data and the tokens.
+	permissions = 0o600
 )
 
 // ErrDamaged is wrapped by errors about a backup that is not as it was written.
@@ -77,35 +77,32 @@ func (s *sealedManifest) sum() string {
 }
 
 // writeManifest is a backup's last step, and what makes it one.
-func writeManifest(dir string, m *Manifest) (err error) {
+func writeManifest(ctx context.Context, dir string, m *Manifest) (err error) {
 	sealed := sealedManifest{Format: int(wire.OrVersion1(m.Catalog.ClusterVersion))}
 	if sealed.Manifest, err = json.Marshal(m); err != nil {
 		return err
 	}
 	sealed.SHA256 = sealed.sum()
 	text, _ := json.MarshalIndent(sealed, "", " ") // it was just encoded
-	if err := durable.SyncDir(vfs.Default, dir); err != nil {
+	return storage.Replace(ctx, storage.Join(dir, manifestName), permissions, func(w io.Writer) error {
+		_, err := w.Write(append(text, '\n'))
 		return err
-	}
-	if err := renameio.WriteFile(filepath.Join(dir, manifestName), append(text, '\n'), 0o600, renameio.WithTempDir(dir)); err != nil {
-		return err
-	}
-	return durable.SyncDir(vfs.Default, dir)
+	})
 }
 
 func shardPath(dir string, shard int) string {
-	return filepath.Join(dir, fmt.Sprintf("shard-%04d", shard))
+	return storage.Join(dir, fmt.Sprintf("shard-%04d", shard))
 }
 
 // shardWriter writes one shard's file.
 type shardWriter struct {
-	file  *os.File
+	file  storage.Draft
 	sum   hash.Hash
 	bytes int64
 }
 
-func createShard(dir string, shard int) (*shardWriter, error) {
-	file, err := os.OpenFile(shardPath(dir, shard), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+func createShard(ctx context.Context, dir string, shard int) (*shardWriter, error) {
+	file, err := storage.For(dir).Create(ctx, shardPath(dir, shard), permissions)
 	return &shardWriter{file: file, sum: sha256.New()}, err
 }
 
@@ -117,7 +114,7 @@ func (w *shardWriter) write(chunk []byte) error {
 }
 
 func (w *shardWriter) finish() (ShardFile, error) {
-	return ShardFile{w.bytes, hex.EncodeToString(w.sum.Sum(nil))}, errors.Join(w.file.Sync(), w.file.Close())
+	return ShardFile{w.bytes, hex.EncodeToString(w.sum.Sum(nil))}, w.file.Commit()
 }
 
 // Backup is a finished backup whose files are all there, at their full lengths.
@@ -127,11 +124,11 @@ type Backup struct {
 }
 
 // Open reads a backup's manifest. Damage inside a shard's file is found when that is read.
-func Open(dir string) (*Backup, error) {
-	if _, err := os.Stat(dir); err != nil {
+func Open(ctx context.Context, dir string) (*Backup, error) {
+	if _, err := storage.Stat(ctx, dir); err != nil {
 		return nil, err
 	}
-	text, err := os.ReadFile(filepath.Join(dir, manifestName))
+	text, err := storage.ReadFile(ctx, storage.Join(dir, manifestName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s has no %s, so it is not a backup, or one that never finished", dir, manifestName)
 	} else if err != nil {
@@ -144,43 +141,59 @@ func Open(dir string) (*Backup, error) {
 		return nil, fmt.Errorf("the backup has format %d, and this program reads formats up to %d; use a newer one", sealed.Format, FormatVersion)
 	case err != nil || sealed.Format < wire.Version1 || sealed.SHA256 != sealed.sum() ||
 		json.Unmarshal(sealed.Manifest, &b.Manifest) != nil || len(b.Shards) == 0:
-		return nil, fmt.Errorf("%w: %s fails its checksum", ErrDamaged, filepath.Join(dir, manifestName))
+		return nil, fmt.Errorf("%w: %s fails its checksum", ErrDamaged, storage.Join(dir, manifestName))
 	}
-	for shard, want := range b.Shards {
-		switch info, err := os.Stat(shardPath(dir, shard)); {
+	err = b.eachShard(ctx, func(shard int) error {
+		switch info, err := storage.Stat(ctx, shardPath(dir, shard)); {
+		case errors.Is(err, fs.ErrNotExist):
+			return fmt.Errorf("%w: %w", ErrDamaged, err)
 		case err != nil:
-			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
-		case info.Size() != want.Bytes:
-			return nil, fmt.Errorf("%w: %s has %d bytes, not %d", ErrDamaged, shardPath(dir, shard), info.Size(), want.Bytes)
+			return err
+		case info.Size() != b.Shards[shard].Bytes:
+			return fmt.Errorf("%w: %s has %d bytes, not %d", ErrDamaged, shardPath(dir, shard), info.Size(), b.Shards[shard].Bytes)
 		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	return b, nil
 }
 
-// Verify reads the whole backup. progress is told of each piece's size.
+// eachShard checks several shards at once, until one fails.
+func (b *Backup) eachShard(ctx context.Context, check func(shard int) error) error {
+	checks, checking := errgroup.WithContext(ctx)
+	checks.SetLimit(parallelShards)
+	for shard := 0; shard < len(b.Shards) && checking.Err() == nil; shard++ {
+		checks.Go(func() error { return check(shard) })
+	}
+	return cmp.Or(checks.Wait(), ctx.Err())
+}
+
+// Verify reads the whole backup. progress is told of each piece's size, from several goroutines.
 func (b *Backup) Verify(ctx context.Context, progress func(bytes int)) error {
-	for shard := range b.Shards {
+	return b.eachShard(ctx, func(shard int) error {
 		for _, err := range b.chunks(ctx, shard, progress) {
 			if err != nil {
 				return err
 			}
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 // chunks yields a shard's snapshot. An error is the last item, and may follow every chunk.
 func (b *Backup) chunks(ctx context.Context, shard int, progress func(bytes int)) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		path := shardPath(b.dir, shard)
-		file, err := os.Open(path)
+		file, size, err := storage.Open(ctx, path)
 		if err != nil {
 			yield(nil, err)
 			return
 		}
 		defer func() { _ = file.Close() }()
 		sum := sha256.New()
-		frames := bufio.NewReader(io.TeeReader(file, sum))
+		frames := bufio.NewReader(io.TeeReader(file.Stream(0, size), sum))
 		for number, last := uint64(0), false; !last && err == nil; number++ {
 			var chunk []byte
 			if chunk, err = wire.ReadFrame(frames, maxChunkBytes); err == nil {
@@ -191,7 +204,7 @@ func (b *Backup) chunks(ctx context.Context, shard int, progress func(bytes int)
 				return
 			}
 		}
-		if _, unreadable := errors.AsType[*fs.PathError](err); unreadable {
+		if _, unreadable := errors.AsType[*fs.PathError](err); unreadable || errors.Is(err, storage.ErrChanged) || err != nil && ctx.Err() != nil {
 			yield(nil, err)
 		} else if err != nil || hex.EncodeToString(sum.Sum(nil)) != b.Shards[shard].SHA256 {
 			yield(nil, fmt.Errorf("%w: %s fails its checksum", ErrDamaged, path))

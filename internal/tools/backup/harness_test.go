@@ -67,7 +67,7 @@ func take(t *testing.T, taker *backup.Taker) (dir string) {
 func restore(t *testing.T, dir string, nodes int) *localcluster.Cluster {
 	options := localcluster.Options{Binary: clustertest.Binary(t), Dir: t.TempDir(), Nodes: nodes}
 	require.NoError(t, options.Complete())
-	b, err := backup.Open(dir)
+	b, err := backup.Open(t.Context(), dir)
 	require.NoError(t, err)
 	require.NoError(t, b.Restore(bounded(t), options.DataDir(0), options.Replicas, func(int) {}))
 	return clustertest.Start(t, options)

@@ -29,7 +29,7 @@ func TestAnInterruptionLooksNeitherLikeDamageNorLikeSuccess(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 1})
 	writeBulk(t, connect(t, cluster))
-	b, err := backup.Open(take(t, newTaker(t, cluster.Addrs()...)))
+	b, err := backup.Open(t.Context(), take(t, newTaker(t, cluster.Addrs()...)))
 	require.NoError(t, err)
 
 	ending := func() context.Context { return &endingContext{t.Context(), 1} }

@@ -45,7 +45,7 @@ func TestABackupLeavesANodeThatIsCutOff(t *testing.T) {
 
 func TestARestoreDatesARevocationByName(t *testing.T) {
 	t.Parallel()
-	b, err := backup.Open(take(t, newTaker(t, clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 2}).Addrs()...)))
+	b, err := backup.Open(t.Context(), take(t, newTaker(t, clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 2}).Addrs()...)))
 	require.NoError(t, err)
 	b.Catalog.Settings = []admin.Setting{{Key: admin.TokenPrefix + "worker", Value: `{"name":"worker"}`}}
 	dir := t.TempDir()

@@ -19,7 +19,7 @@ func TestAnEmptyThatABackupCaughtDeletesNothingWrittenAfterTheRestore(t *testing
 	t.Parallel()
 	cluster, ctx := clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 4}), bounded(t)
 	require.NoError(t, connect(t, cluster).Out(ctx, shardline.Tuple{"row", "old"}))
-	b, err := backup.Open(take(t, newTaker(t, cluster.Addrs()...)))
+	b, err := backup.Open(t.Context(), take(t, newTaker(t, cluster.Addrs()...)))
 	require.NoError(t, err)
 	note := admin.Setting{Key: fmt.Sprint(admin.DropPrefix, b.Catalog.Spaces[0].ID), Value: admin.EmptySpace}
 	b.Catalog.Settings = slices.Insert(b.Catalog.Settings, 0, note)

@@ -40,9 +40,9 @@ func TestGroupsOfAnOlderBackupAreCountedAgain(t *testing.T) {
 	time.Sleep(time.Second) // The sender drops its copy of the last job, or a restore would deliver that again.
 	dir := take(t, taker)
 
-	earlier, err := backup.Open(earlierDir)
+	earlier, err := backup.Open(t.Context(), earlierDir)
 	require.NoError(t, err)
-	b, err := backup.Open(dir)
+	b, err := backup.Open(t.Context(), dir)
 	require.NoError(t, err)
 	files, err := filepath.Glob(filepath.Join(earlierDir, "shard*"))
 	require.NoError(t, err)

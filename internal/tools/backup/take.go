@@ -5,23 +5,18 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
-	"github.com/shardline/shardline/internal/sys/durable"
 	"github.com/shardline/shardline/internal/sys/pace"
+	"github.com/shardline/shardline/internal/tools/storage"
 )
 
 const (
@@ -34,6 +29,8 @@ const (
 	// holderTimeout is how long a node that holds shards may stay out of reach.
 	holderTimeout = 5 * time.Second
 	endTimeout    = time.Second
+	// removeTimeout bounds the removal of a failed backup's files, since their bucket may be what has failed.
+	removeTimeout = 10 * time.Second
 )
 
 // Caller is a connection to a cluster. *session.Session is one.
@@ -56,11 +53,13 @@ type Taker struct {
 
 // Take writes a backup into dir, which must be empty or absent. After an error it is empty.
 func (t *Taker) Take(ctx context.Context, dir string) (*Manifest, error) {
-	lock, err := claimFolder(dir)
-	if err != nil {
+	release, err := storage.For(dir).Claim(ctx, dir)
+	if errors.Is(err, storage.ErrInUse) {
+		return nil, fmt.Errorf("%s is %w; a backup needs a folder of its own", dir, err)
+	} else if err != nil {
 		return nil, err
 	}
-	defer func() { _ = lock.Close() }()
+	defer release()
 	for try := 1; ; try++ {
 		var begun admin.Backup
 		if err := t.begin(ctx, &begun); err != nil {
@@ -68,15 +67,12 @@ func (t *Taker) Take(ctx context.Context, dir string) (*Manifest, error) {
 		}
 		manifest := &Manifest{Taken: time.Now().UTC().Truncate(time.Second), Catalog: begun.Catalog}
 		if manifest.Shards, err = t.copyShards(ctx, dir, begun.Pin); err == nil {
-			err = writeManifest(dir, manifest)
+			err = writeManifest(ctx, dir, manifest)
 		}
 		if err == nil {
 			return manifest, nil
 		}
-		_ = os.Remove(filepath.Join(dir, manifestName)) // these may not exist
-		for shard := range begun.Pin.Holders {
-			_ = os.Remove(shardPath(dir, shard))
-		}
+		removeFiles(ctx, dir, len(begun.Pin.Holders))
 		if try == copyTries || ctx.Err() != nil || !passing(err) {
 			return nil, err
 		}
@@ -84,22 +80,14 @@ func (t *Taker) Take(ctx context.Context, dir string) (*Manifest, error) {
 	}
 }
 
-// claimFolder returns dir, locked against another backup.
-func claimFolder(dir string) (*os.File, error) {
-	if err := durable.MakeDir(vfs.Default, dir); err != nil {
-		return nil, err
+// removeFiles removes what it can of a failed backup, even if ctx has ended. The manifest goes first.
+func removeFiles(ctx context.Context, dir string, shards int) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), removeTimeout)
+	defer cancel()
+	_ = storage.Remove(ctx, storage.Join(dir, manifestName)) // These may not exist.
+	for shard := range shards {
+		_ = storage.Remove(ctx, shardPath(dir, shard))
 	}
-	folder, err := os.Open(dir)
-	if err != nil {
-		return nil, err
-	}
-	// Some network file systems lock no folders, so only a lock that is taken counts.
-	busy := errors.Is(syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK)
-	if names, _ := folder.Readdirnames(1); busy || len(names) > 0 {
-		_ = folder.Close()
-		return nil, fmt.Errorf("%s is in use or not empty; a backup needs a folder of its own", dir)
-	}
-	return folder, nil
 }
 
 // passing reports whether err is the cluster's, and may be gone at another try.
@@ -146,6 +134,8 @@ func (t *Taker) call(ctx context.Context, command string, request any, maxWait t
 }
 
 func (t *Taker) copyShards(ctx context.Context, dir string, pin admin.BackupPin) ([]ShardFile, error) {
+	// One shard's failure does not cut off the writes of others, which could then reach a bucket after those of the next try.
+	writing := ctx
 	copying, ctx := errgroup.WithContext(ctx)
 	var keeping sync.WaitGroup
 	keeping.Go(func() { t.keep(ctx, pin) })
@@ -153,8 +143,13 @@ func (t *Taker) copyShards(ctx context.Context, dir string, pin admin.BackupPin)
 	copying.SetLimit(parallelShards)
 	files := make([]ShardFile, len(pin.Holders))
 	for shard, holder := range pin.Holders {
-		copying.Go(func() (err error) {
-			files[shard], err = t.copyShard(ctx, dir, admin.BackupChunk{ID: pin.ID, Holder: holder, Shard: uint32(shard)})
+		copying.Go(func() error {
+			w, err := createShard(writing, dir, shard)
+			if err != nil {
+				return err
+			}
+			defer w.file.Discard()
+			files[shard], err = t.copyShard(ctx, w, admin.BackupChunk{ID: pin.ID, Holder: holder, Shard: uint32(shard)})
 			return err
 		})
 	}
@@ -175,12 +170,7 @@ func (t *Taker) keep(ctx context.Context, pin admin.BackupPin) {
 	}
 }
 
-func (t *Taker) copyShard(ctx context.Context, dir string, next admin.BackupChunk) (ShardFile, error) {
-	w, err := createShard(dir, int(next.Shard))
-	if err != nil {
-		return ShardFile{}, err
-	}
-	defer func() { _ = w.file.Close() }() // finish reports it
+func (t *Taker) copyShard(ctx context.Context, w *shardWriter, next admin.BackupChunk) (ShardFile, error) {
 	unreachable := func(err error) bool { return errors.Is(err, &errcode.Error{Code: errcode.Unavailable}) }
 	for last := false; !last; next.Number++ {
 		chunk, err := t.insist(ctx, admin.ReadBackup, next, holderTimeout, unreachable)

@@ -18,9 +18,10 @@ func newBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "backup DIR",
 		Short: "Copy the running cluster, as it is at one instant, into a folder",
-		Long: `Copy every space of the running cluster, as it is at one instant, into a new or empty folder.
-It needs an admin token. Clients pause for a moment at the start. See also "shardline restore".`,
-		Example: "  shardline backup backups/monday\n  shardline backup --verify backups/monday",
+		Long: `Copy every space of the running cluster, as it is at one instant, into a new or empty folder,
+which may be s3://BUCKET/NAME. It needs an admin token. Clients pause for a moment at the start.
+See also "shardline restore".`,
+		Example: "  shardline backup backups/monday\n  shardline backup s3://lab/backups/monday\n  shardline backup --verify backups/monday",
 		Args:    exactArgs(1),
 	}
 	flags := addClientFlags(cmd)
@@ -72,7 +73,7 @@ func (f *clientFlags) takeBackup(cmd *cobra.Command, dir string) (manifest *back
 }
 
 func verifyBackup(cmd *cobra.Command, dir string) (*backup.Manifest, error) {
-	b, err := backup.Open(dir)
+	b, err := backup.Open(cmd.Context(), dir)
 	if err != nil {
 		return nil, err
 	}

@@ -15,7 +15,11 @@ import (
 
 // dev starts a cluster with TLS and tokens, and returns the flag that reaches it.
 func (s *shell) dev(args ...string) (addrFlag string) {
-	p := s.command(clustertest.Binary(s), append([]string{"dev", "--port", "0", "--credentials", "creds/node.json"}, args...)...)
+	return s.plainDev(append([]string{"--credentials", "creds/node.json"}, args...)...)
+}
+
+func (s *shell) plainDev(args ...string) (addrFlag string) {
+	p := s.command(clustertest.Binary(s), append([]string{"dev", "--port", "0"}, args...)...)
 	p.Stdout = nil
 	stdout, err := p.StdoutPipe()
 	require.NoError(s, err)

@@ -35,10 +35,12 @@ func TestBuckets(t *testing.T) {
 			test(newBucketShell(newShell(t, cluster), store))
 		})
 	}
-	t.Run("followers", func(t *testing.T) {
-		t.Parallel()
-		followersOfABucket(t, store)
-	})
+	for name, test := range map[string]func(*testing.T, *s3test.Server){"followers": followersOfABucket, "backups": backupsToABucket} {
+		t.Run(name, func(t *testing.T) { // These need clusters of their own.
+			t.Parallel()
+			test(t, store)
+		})
+	}
 }
 
 func newBucketShell(s *shell, store *s3test.Server) bucketShell {

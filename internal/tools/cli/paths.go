@@ -29,11 +29,11 @@ var pathFlags = map[string]pathUse{
 }
 
 // bucketFlags lists the flags of single commands that may also name a place in a bucket.
-var bucketFlags = []string{"export --output", "export --values"}
+var bucketFlags = []string{"export --output", "export --values", "dev --restore"}
 
 // pathArguments lists the commands whose arguments are paths.
 var pathArguments = map[string]pathUse{
-	"load": orStream | orBucket, "value put": orStream, "save": localPath, "backup": localPath, "restore": localPath,
+	"load": orStream | orBucket, "value put": orStream, "save": localPath, "backup": orBucket, "restore": orBucket,
 	"credentials create": localPath, "credentials renew": localPath, "credentials recover": localPath,
 }
 

@@ -25,6 +25,7 @@ func TestAURLOrADashNeverBecomesALocalName(t *testing.T) {
 	}
 	takeBuckets := []string{
 		"load PATH --as job", "export " + results + " -o PATH", "export " + results + " --drain -o PATH/", "export " + results + " --drain -o out.csv --values PATH",
+		"backup PATH", "backup --verify PATH", "restore PATH --data data", "dev --port 0 --restore PATH",
 	}
 	refuses := func(command, path, cause string) {
 		s.fails(2, cause, strings.Fields(strings.Replace(command, "PATH", path, 1))...)

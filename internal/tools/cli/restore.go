@@ -17,7 +17,8 @@ func newRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore BACKUP --data DIR",
 		Short: "Make the first node of a new cluster from a backup",
-		Long: `Fill an empty data folder from a backup. It becomes the first node of a new cluster.
+		Long: `Fill an empty data folder from a backup, which may be s3://BUCKET/NAME. It becomes the first node
+of a new cluster.
 
 Start that node with "shardline serve", and the others, from empty folders, with --join. None
 needs --found. Clients are let in once every shard has all its replicas.`,
@@ -57,7 +58,7 @@ needs --found. Clients are let in once every shard has all its replicas.`,
 }
 
 func restoreBackup(cmd *cobra.Command, dir, dataDir string, replicas int) (*backup.Backup, error) {
-	b, err := backup.Open(dir)
+	b, err := backup.Open(cmd.Context(), dir)
 	if err != nil {
 		return nil, err
 	}

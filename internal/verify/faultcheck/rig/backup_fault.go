@@ -50,7 +50,7 @@ func (r *Rig) backUp(ctx context.Context) error {
 		}
 		return err
 	}
-	taken, err := backup.Open(dir)
+	taken, err := backup.Open(context.Background(), dir)
 	if err == nil {
 		err = taken.Verify(r.ctx, ignore)
 	}
