@@ -1,4 +1,4 @@
-/* Pausing a bag (leader/match/paused_bags.go, gateway/manage/pause.go).
+/* Pausing a bag by its space's policy (leader/policies, gateway/manage/policies.go).
  *
  * The catalog says whether the bag is paused, and each shard logs a copy with the catalog's version. An operator pauses,
  * unpauses and pauses again, so odd versions are paused. A command's gateway sends the copy to every shard and waits

@@ -3,7 +3,8 @@
  * Two shards store tuples of size 1. A write spends its shard's allowance. When that is gone it leaves an ask, which the
  * shard's next booking takes to the keeper. The keeper logs the booking, and answers with the other shard's. Shard 0 may
  * also send a tuple to shard 1, and then books it until shard 1 has done so, and for one booking more.
- * Shard 0's leader and the keeper are replaced at any time, and a booking may be repeated, or arrive after that.
+ * The keeper is replaced at any time, and so is shard 0's leader unless it is handing over a tuple that has arrived.
+ * A booking may be repeated, or arrive after that.
  *
  * Checked: the space never holds more than its quota. An ask is refused only if the space, with what has been asked for
  * or granted, was full at some time since the ask was made.

@@ -35,12 +35,11 @@ type View struct {
 	// Restoring, unless it is nil, is why clients must still wait for a restored cluster.
 	Restoring *errcode.Error
 
-	state      *catalog.State
-	byName     map[string]admin.Space
-	byID       map[uint64]admin.Space
-	bags       map[uint64]spaceBags
-	pauses     map[uint64][]*tuple.Pattern
-	withQuotas []admin.Space
+	state  *catalog.State
+	byName map[string]admin.Space
+	byID   map[uint64]admin.Space
+	bags   map[uint64]spaceBags
+	pauses map[uint64][]*tuple.Pattern
 	// policies has those that are not empty.
 	policies     map[uint64]*policy.Policy
 	withPolicies []uint64
@@ -60,9 +59,6 @@ func NewView(state *catalog.State) *View {
 	}
 	for _, space := range state.Spaces {
 		v.byName[space.Name], v.byID[space.ID] = admin.Space(space), admin.Space(space)
-		if space.MaxBytes > 0 {
-			v.withQuotas = append(v.withQuotas, admin.Space(space))
-		}
 	}
 	v.indexPolicies()
 	return v
@@ -102,9 +98,6 @@ func (v *View) Spaces() []admin.Space {
 	}
 	return spaces
 }
-
-// SpacesWithQuotas returns those in order of ID.
-func (v *View) SpacesWithQuotas() []admin.Space { return v.withQuotas }
 
 // Setting returns a cluster-wide value.
 func (v *View) Setting(key string) (string, bool) { return v.state.Setting(key) }

@@ -8,6 +8,9 @@ type Kind uint8
 // Kinds is the size of a table that has a row for each Kind.
 const Kinds = 256
 
+// IsKnown reports whether this release has commands of the kind.
+func (k Kind) IsKnown() bool { return kinds[k].empty != nil }
+
 // IsLogged reports whether a log may hold commands of the kind.
 func (k Kind) IsLogged() bool { return k < 64 || k >= 128 && k < 192 }
 

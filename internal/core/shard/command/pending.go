@@ -79,7 +79,7 @@ type Tried struct {
 	IsForgotten bool
 }
 
-// PutOff moves some of a family's updates to the end of their queue, with their clients' later ones. It needs cluster version 5.
+// PutOff moves some of a family's updates to the end of their queue, with their clients' later ones. Only release 0.5 logs it.
 type PutOff struct {
 	Bag
 	// Numbers are in rising order.

@@ -6,7 +6,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
-// These commands need cluster version 4, and Booking and FindTake need 5. See leader/quotas.go.
+// These commands need cluster version 4, and Booking and FindTake need 5. See package leader/quota.
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
@@ -19,6 +19,7 @@ type CountOn struct {
 }
 
 // Measure is answered with the shard's Sizes, or with Missed until its leader enforces the quotas of that version of the Catalog.
+// If it names one, a leader from release 0.6 on first books what it holds.
 type Measure struct{ Catalog uint64 }
 
 // Booking takes the place of Book, and is logged if it changes anything. Its Sizes have every space that the shard knows

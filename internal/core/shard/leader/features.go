@@ -13,12 +13,12 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/leader/match"
 	"github.com/shardline/shardline/internal/core/shard/leader/outbox"
 	"github.com/shardline/shardline/internal/core/shard/leader/policies"
+	"github.com/shardline/shardline/internal/core/shard/leader/quota"
 	"github.com/shardline/shardline/internal/core/shard/leader/records"
 	"github.com/shardline/shardline/internal/core/shard/leader/rounds"
 	"github.com/shardline/shardline/internal/core/shard/leader/values"
 	"github.com/shardline/shardline/internal/core/shard/leader/walks"
 	"github.com/shardline/shardline/internal/core/shard/leader/wide"
-	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
@@ -34,9 +34,9 @@ type feature struct {
 	tick  func()
 }
 
-// wire makes the features of a new term. Their order decides that of their commands in the log.
-func (l *leader) wire() {
-	l.connect()
+// wire makes the features of the term with this number. Their order decides that of their commands in the log.
+func (l *leader) wire(number uint64) {
+	l.connect(number)
 	l.features = []feature{
 		{tick: l.followClusterVersion},
 		{tick: l.wide.FollowRecovery},
@@ -54,7 +54,7 @@ func (l *leader) wire() {
 		{tick: l.tellOfLongWaits},
 		{start: l.rounds.Advance, flush: l.rounds.Advance, tick: l.rounds.Tick},
 		{start: l.delays.Start, flush: l.delays.Flush},
-		{flush: l.bookIfDue, tick: l.tickQuotas},
+		{flush: l.quotas.Flush, tick: l.quotas.Tick},
 		{tick: l.values.Tick},
 		{tick: l.followPending},
 		{flush: l.flushFences},
@@ -62,7 +62,7 @@ func (l *leader) wire() {
 }
 
 // connect gives each feature what it needs of the others.
-func (l *leader) connect() {
+func (l *leader) connect(number uint64) {
 	h, term := l.host, &l.term
 	l.caps = caps.New(term, &h.caps, caps.Needs{
 		AnnounceEpoch: l.wide.AnnounceEpoch,
@@ -73,7 +73,7 @@ func (l *leader) connect() {
 	l.inspect = inspect.New(term, inspect.Needs{
 		DescribeWaiters: l.match.DescribeWaiters,
 		IsPaused:        l.match.IsPaused,
-		RefusesClaims:   func(space uint64) bool { return l.refusesClaims(l.quotas.bySpace[space]) },
+		RefusesClaims:   func(space uint64) bool { return l.quotas.Of(space).StopsClaims() },
 	})
 	l.leases = leases.New(term, leases.Needs{
 		LogStandstill:   func() time.Duration { return l.log.standstill(l.now()) },
@@ -107,6 +107,11 @@ func (l *leader) connect() {
 		NoteLongStall:   l.records.NoteLongStall,
 	})
 	l.policies = policies.New(term, policies.Needs{Changed: l.policyChanged, Followed: l.catalogFollowed, AnswerOnceTrimmed: l.caps.AnswerOnceTrimmed})
+	l.quotas = quota.New(term, number, quota.Needs{
+		ArrivedOn:    l.outbox.ArrivedOn,
+		AfterBarrier: func(c *kernel.Call) { l.afterBarrier(callOf(c)) },
+		Sized:        l.serveEarlyCalls,
+	})
 	l.records = records.New(term, records.Needs{KeepBlockedTakers: l.match.KeepBlockedTakers, SpillParts: l.spillParts, StartStamp: h.startStamp})
 	l.rounds = rounds.New(term, rounds.Needs{
 		ProposeEffects: func(c *kernel.Call) { l.match.ProposeEffects(&callOf(c).matching) },
@@ -116,7 +121,6 @@ func (l *leader) connect() {
 		FollowPending:  l.followPending,
 		Widened:        l.wide.Widened,
 		SendOrders:     l.wide.SendOrders,
-		NewCreators:    func(bag store.BagKey) rounds.Creators { return &creators{l, bag, map[*command.Request]*call{}} },
 	})
 	l.values = values.New(term, values.Needs{FollowRecovery: l.wide.FollowRecovery})
 	l.walks = walks.New(term, &h.walks, walks.Needs{
@@ -144,6 +148,7 @@ func installFeatures() {
 	installRows(match.Handlers, func(l *leader, c *call) (*match.Leader, *match.Call) { return &l.match, &c.matching })
 	install(outbox.Handlers, func(l *leader) *outbox.Leader { return &l.outbox })
 	install(policies.Handlers, func(l *leader) *policies.Leader { return &l.policies })
+	install(quota.Handlers, func(l *leader) *quota.Leader { return &l.quotas })
 	install(records.Handlers, func(l *leader) *records.Leader { return &l.records })
 	install(rounds.Handlers, func(l *leader) *rounds.Leader { return &l.rounds })
 	install(values.Handlers, func(l *leader) *values.Leader { return &l.values })
@@ -159,7 +164,8 @@ func (l *leader) stopFeatures() {
 	l.values.Stop()
 	l.wide.Stop()
 	l.rounds.StopConversions()
-	l.stopBooking()
+	l.withdrawAll(l.finding)
+	l.quotas.Stop()
 	l.rounds.StopRounds()
 	l.match.Stop()
 	l.delays.Stop()

@@ -49,14 +49,14 @@ func init() {
 		command.KindOut: {serve: typed(l.serveOut), diskFull: typed(l.withholdOut), applied: l.outApplied, traits: kernel.WritesBags},
 		command.KindUpdate: {
 			describe: describing((*match.Call).DescribeUpdate), serve: typed(l.serveUpdate),
-			diskFull: typed(l.withholdUpdate), defers: l.defersUpdate, reset: l.resetUpdate, traits: kernel.SearchesAgain,
+			diskFull: typed(l.withholdUpdate), defers: l.defersUpdate, reset: l.resetUpdate, traits: kernel.SearchesAgain | kernel.MayAwaitMatch,
 		},
 		command.KindInquire: {serve: l.confirm, confirmed: typed(l.answerInquiry), traits: kernel.OutlivesSpace},
 
 		// Takes
 		command.KindTake: {
 			describe: describing((*match.Call).DescribeTake), serve: l.serveTake,
-			diskFull: typed(l.withholdMove), retried: l.answerRetriedTake, applied: l.takeApplied, traits: kernel.SearchesAgain,
+			diskFull: typed(l.withholdMove), retried: l.answerRetriedTake, applied: l.takeApplied, traits: kernel.SearchesAgain | kernel.MayAwaitMatch,
 		},
 		command.KindClose:       {serve: l.propose, diskFull: typed(l.withholdClose)},
 		command.KindAcknowledge: {serve: l.serveAcknowledge},
@@ -88,7 +88,7 @@ func init() {
 		command.KindStep:     {serve: typed(l.serveStep)},
 		command.KindScout:    {serve: l.confirm, confirmed: typed(l.scout)},
 		command.KindTurn:     {serve: l.grantTurn},
-		command.KindShip:     {serve: typed(l.serveShip)},
+		command.KindShip:     {serve: typed(l.serveShip), traits: kernel.MayAwaitMatch},
 		command.KindAbandon:  {serve: l.propose},
 		command.KindArrivals: {serve: l.confirm, confirmed: l.awaitArrivals},
 
@@ -98,9 +98,8 @@ func init() {
 		command.KindAwaitRuns: {serve: l.confirm, confirmed: l.serveAwaitRuns},
 
 		// Quotas
-		command.KindMeasure:  {serve: l.confirm, confirmed: typed(l.answerMeasure)},
 		command.KindFindTake: {serve: l.confirm, confirmed: typed(l.findTake)},
-		command.KindBooking:  {serve: typed(l.serveBooking), confirmed: typed(l.bookingConfirmed), applied: l.bookingApplied},
+
 		// Large values
 		command.KindGetState: {serve: l.confirm, confirmed: typed(l.getState)},
 

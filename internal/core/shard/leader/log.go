@@ -84,12 +84,11 @@ func (l *leader) propose(c *call) {
 	if l.host.memory.claimsFull {
 		l.withholdJobs(c)
 	}
-	if len(l.quotas.bySpace) > 0 {
-		if l.awaitsRoom(c) {
+	if !l.quotas.IsIdle() {
+		if !l.admitsToLog(c) {
 			return
 		}
-		l.withholdForQuota(c)
-		l.withholdSavesForQuota(c)
+		l.withholdJobsForQuota(c)
 	}
 	if l.term.DiskFull(l.shard) || l.values.IsRationed(&c.Call) {
 		l.run(handlers[c.Kind].diskFull, c)

@@ -68,7 +68,9 @@ func (l *leader) tryApplied(c *call, r result) {
 	answer := command.Answer{Outcome: r.outcome}
 	if r.outcome.Status == command.Done {
 		_, answer.Others = l.machine.Updates.LastTry(c.Command.(*command.Try))
-		c.explainRefusals(answer.Others)
+		for i := range answer.Others {
+			c.explainRefusal(&answer.Others[i])
+		}
 	}
 	c.Reply(&answer)
 }

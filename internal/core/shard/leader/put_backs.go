@@ -18,23 +18,23 @@ func (l *leader) servesPutBack(c *call) bool {
 	if !isOut || wire.TakeOfPutBack(out.Name) == "" {
 		return false
 	}
-	all := &l.quotas
 	find := &command.FindTake{Space: out.Space, Name: wire.TakeOfPutBack(out.Name)}
 	for _, run := range out.Parcel.Runs {
 		find.Sum += command.SumOfRows(run.Tuples)
 	}
-	calls, unanswered := make([]*link.Call, all.view.Shards), all.view.Shards
+	unanswered := l.term.Links.View().Shards
+	calls := make([]*link.Call, unanswered)
 	for shard := range unanswered {
 		calls[shard] = l.term.Links.Call(shard, find, func(a *command.Answer) {
 			if unanswered--; a.Outcome.Status == command.Done {
 				l.withdrawAll(calls)
 				l.serveOut(c, out)
 			} else if unanswered == 0 {
-				l.serveGrowth(c)
+				l.admitBySize(c)
 			}
 		})
 	}
-	all.finding = append(slices.DeleteFunc(all.finding, func(call *link.Call) bool { return !call.Waiting() }), calls...)
+	l.finding = append(slices.DeleteFunc(l.finding, func(call *link.Call) bool { return !call.Waiting() }), calls...)
 	return true
 }
 

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/quota"
 	"github.com/shardline/shardline/internal/core/shard/saves"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -27,16 +28,11 @@ func (l *leader) getState(c *call, asked *command.GetState) {
 	}
 }
 
-// withholdSavesForQuota refuses the saves that would take their space past its quota. One that does not grow is always admitted.
-// It goes by the sizes that were last heard, since the claims that end with these saves must not wait for a booking.
-func (l *leader) withholdSavesForQuota(c *call) {
-	settle, isSettle := c.Command.(*command.Settle)
-	q := l.quotas.bySpace[c.Space]
-	if !isSettle || q == nil || len(settle.Saves) == 0 {
-		return
-	}
-	size := l.recentSize(q) + q.logged
-	var admitted int64
+// admitSaves refuses those that would take their space past its quota. One that does not grow is always admitted.
+// None asks for room, since the claims that end with these saves must not wait for a booking.
+func (l *leader) admitSaves(c *call, a *quota.Allowance) {
+	settle := c.Command.(*command.Settle)
+	c.grant.Release()
 	for i := range settle.Saves {
 		save := &settle.Saves[i]
 		claim := l.machine.Claim(save.Claim)
@@ -47,14 +43,10 @@ func (l *leader) withholdSavesForQuota(c *call) {
 		if last := l.machine.SaveOf(claim); last != nil {
 			growth -= int64(last.Size)
 		}
-		if growth > 0 && size+admitted+growth > q.limit {
+		if growth > 0 && !a.SpendUnbooked(&c.grant, growth) {
 			save.Refusal, c.Encoded = command.SaveOverQuota, nil
-		} else {
-			admitted += max(growth, 0)
 		}
 	}
-	c.returnRoom()
-	c.takeRoom(q, admitted)
 }
 
 // withholdSaves is for a full disk.

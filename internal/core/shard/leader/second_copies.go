@@ -6,7 +6,6 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/shard/machine"
-	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/straggler"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -50,11 +49,7 @@ func (l *leader) findStragglers(c *call, asked *command.FindStragglers) {
 // mayCopyJob applies to a copy what would keep its job from being claimed.
 func (l *leader) mayCopyJob(holder uint64) bool {
 	claim := l.machine.Claim(holder)
-	return claim != nil && l.startsJobsOf(claim.Bag())
-}
-
-func (l *leader) startsJobsOf(bag store.BagKey) bool {
-	return !l.match.IsPaused(bag) && !l.host.memory.claimsFull && !l.refusesClaims(l.quotas.bySpace[bag.Space()])
+	return claim != nil && l.mayStartJobOf(claim.Bag())
 }
 
 func (l *leader) describeCopy(c *call, asked *command.ClaimCopy) { c.Lease = &asked.Lease }

@@ -17,6 +17,14 @@ func (m *Machine) SizeOf(space uint64) command.Size {
 	return command.Size{Space: space, Bytes: stored.Bytes + int64(m.claims.totalIn(space).tupleBytes) + int64(values), IsPartial: stored.IsPartial}
 }
 
+// Sizes measures each of Spaces.
+func (m *Machine) Sizes() (sizes command.Sizes) {
+	for _, space := range m.Spaces() {
+		sizes = append(sizes, m.SizeOf(space))
+	}
+	return sizes
+}
+
 // Spaces returns, in order, those that have tuples, claims or pieces here.
 func (m *Machine) Spaces() []uint64 {
 	spaces := m.store.Spaces()

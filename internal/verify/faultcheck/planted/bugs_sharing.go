@@ -30,13 +30,43 @@ var sharingBugs = []Bug{
 	},
 	{
 		Name:   "full-space-takes-more",
-		edits:  []edit{{leaderDir + "quotas.go", "size < q.limit && ", ""}},
+		edits:  []edit{{leaderDir + "quota/allowance.go", "size < a.limit && ", ""}},
 		faults: "", flags: []string{"--workloads=quotas"}, breaks: []verdict.Promise{verdict.WithinQuota},
 	},
 	{
 		Name:  "outs-are-not-booked",
-		edits: []edit{{leaderDir + "booking.go", "Bytes: room, Ahead", "Bytes: room - q.forWrites, Ahead"}},
+		edits: []edit{{leaderDir + "quota/booking.go", "Bytes: wanted + ahead, Ahead", "Bytes: own + ahead, Ahead"}},
 		test:  quotaSimulation("past its quota"),
+	},
+	{
+		Name:  "refusals-go-by-old-sizes",
+		edits: []edit{{leaderDir + "quota/asks.go", "if a.confirmedAt >= k.since {", "if true {"}},
+		test:  leaderTest("TestAWriteThatFitsPassesOneThatAwaitsItsRefusal"),
+	},
+	{
+		Name:  "senders-do-not-pay-for-groups",
+		edits: []edit{{leaderDir + "quota/handovers.go", "bytes[receipt.Shard]})", "0 * bytes[receipt.Shard]})"}},
+		test:  goTest{"./internal/verify/sim", "TestGroupsDoNotPassAQuota", "groups have stored"},
+	},
+	{
+		Name:  "checkpoints-lose-the-policies",
+		edits: []edit{{machineDir + "policies/policies.go", "return st.All(), nil", "return nil, nil"}},
+		test:  leaderTest("TestANewLeaderWithAnOldCatalogEnforcesTheLoggedPolicy"),
+	},
+	{
+		Name:  "upgrade-leaves-a-quota-unlogged",
+		edits: []edit{{leaderDir + "policies/policies.go", "l.unlogged[p.Space] || ", ""}},
+		test:  leaderTest("TestAPolicyIsLoggedWholeOnlyFromVersion6"),
+	},
+	{
+		Name:  "second-copy-skips-the-gate",
+		edits: []edit{{leaderDir + "second_copies.go", " && l.mayStartJobOf(claim.Bag())", ""}},
+		test:  leaderTest("TestEveryCommandMeetsEveryGate"),
+	},
+	{
+		Name:  "piece-declares-no-growth",
+		edits: []edit{{"internal/core/shard/command/kinds.go", ", grows: ByPieces, size: sizeOfPiece", ""}},
+		test:  leaderTest("TestEveryCommandMeetsEveryGate"),
 	},
 	{
 		Name:  "claims-leave-no-mark",

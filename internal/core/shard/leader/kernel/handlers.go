@@ -35,6 +35,8 @@ const (
 	SearchesAgain
 	// AwaitsReceipts says that Applied itself waits for the messages that the command has posted.
 	AwaitsReceipts
+	// MayAwaitMatch says that a call may go on to wait for a match, so it must learn at a gate that its caller has given up.
+	MayAwaitMatch
 )
 
 // Has reports whether a trait is set.

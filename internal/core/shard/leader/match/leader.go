@@ -148,6 +148,6 @@ var Handlers = map[command.Kind]kernel.Handler[*Leader, *Call]{
 	command.KindStarved:    {Serve: (*Leader).serveStarved},
 	command.KindSupply:     {Serve: (*Leader).serveUrgency},
 	command.KindSeek:       {Serve: typed((*Leader).acceptSeek)},
-	command.KindReserveJob: {Serve: typed((*Leader).serveReserveJob)},
+	command.KindReserveJob: {Serve: typed((*Leader).serveReserveJob), Traits: kernel.MayAwaitMatch},
 	command.KindWatchJobs:  {Serve: (*Leader).serveWatchJobs},
 }

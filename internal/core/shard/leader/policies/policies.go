@@ -138,9 +138,3 @@ func (l *Leader) adopt(p *policy.Policy) {
 		l.needs.Changed(before, p)
 	}
 }
-
-// IsAhead reports whether a space's policy is from a later catalog than this node's, from which quotas are taken.
-func (l *Leader) IsAhead(space uint64) bool {
-	p := l.inForce[space]
-	return p != nil && l.view != nil && p.Cluster == l.view.ClusterID && p.Catalog > l.view.Version && p.Quota.Bytes != l.view.Policy(space).Quota.Bytes
-}

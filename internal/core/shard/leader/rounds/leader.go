@@ -31,19 +31,8 @@ type Needs struct {
 	// FollowPending goes on with the calls whose updates may no longer be pending.
 	FollowPending func()
 	// Widened follows an entry that has widened a bag, and SendOrders one after which a part may drain.
-	Widened     func(*kernel.Call, command.Outcome)
-	SendOrders  func(space uint64)
-	NewCreators func(bag store.BagKey) Creators
-}
-
-// Creators holds room under a quota for the tuples that one bag's pending updates may create.
-type Creators interface {
-	// Ask reports whether a round that has found no match may be logged. creator is the request that needs room, or nil.
-	Ask(command.Sought) (creator *command.Request, hasRoom bool)
-	// Spend gives a Resolve the room that a creator has got, if any.
-	Spend(resolve *kernel.Call, creator *command.Request)
-	// ReleaseEnded gives back the room of the updates that are no longer pending.
-	ReleaseEnded()
+	Widened    func(*kernel.Call, command.Outcome)
+	SendOrders func(space uint64)
 }
 
 // New begins a term.
@@ -62,6 +51,5 @@ func (l *Leader) StopRounds() {
 var Handlers = kernel.Handlers[*Leader]{
 	command.KindResolve: {Applied: (*Leader).resolveApplied},
 	command.KindTried:   {Applied: (*Leader).triedApplied},
-	command.KindPutOff:  {Applied: (*Leader).putOffApplied},
 	command.KindConvert: {Serve: (*Leader).serveConvert},
 }

@@ -1,7 +1,6 @@
 package rounds
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -25,9 +24,8 @@ type family struct {
 	bag    store.BagKey
 	rounds []*round
 	// tries has the call to each part, until its answer has been applied.
-	tries    map[uint32]*link.Call
-	creators Creators
-	resting  resting
+	tries map[uint32]*link.Call
+	rest  rest
 	// mayOweTries is set if the log may have sent updates to other parts.
 	mayOweTries bool
 	// isStuck has further calls wait for a tick, since they would probably end as the last did.
@@ -45,8 +43,6 @@ type round struct {
 	// creation matches every tuple that it may create, or is nil. instant is zero until that may have come (creations.go).
 	creation *tuple.Pattern
 	instant  uint64
-	// creator is the request whose room its finding uses, or nil.
-	creator *command.Request
 }
 
 // Advance is called at the end of each turn.
@@ -55,7 +51,7 @@ func (l *Leader) Advance() {
 	for _, bag := range l.Machine.Updates.PendingBags() {
 		f := l.families[bag]
 		if f == nil {
-			f = &family{bag: bag, tries: map[uint32]*link.Call{}, creators: l.needs.NewCreators(bag), mayOweTries: true}
+			f = &family{bag: bag, tries: map[uint32]*link.Call{}, mayOweTries: true}
 			l.families[bag] = f
 		}
 		if l.logFindings(f); !f.isStuck {
@@ -138,7 +134,7 @@ func (l *Leader) logFindings(f *family) {
 	ready := map[command.Sought]*round{}
 	for _, r := range f.rounds {
 		isAhead := func(other *round) bool { return other.resolve != nil && other.Shard == r.Shard }
-		if r.hasFound && r.resolve == nil && (r.Shard == l.Shard || f.tries[r.Shard] == nil && !slices.ContainsFunc(f.rounds, isAhead)) && f.hasRoomFor(r) {
+		if r.hasFound && r.resolve == nil && (r.Shard == l.Shard || f.tries[r.Shard] == nil && !slices.ContainsFunc(f.rounds, isAhead)) {
 			ready[r.Sought] = r
 		}
 	}
@@ -152,13 +148,7 @@ func (l *Leader) logFindings(f *family) {
 		}
 	}
 	if len(resolve.Findings) > 0 {
-		c := l.NewCall(resolve)
-		for _, r := range f.rounds {
-			if r.resolve == resolve {
-				f.creators.Spend(c, r.creator)
-			}
-		}
-		l.needs.ProposeEffects(c)
+		l.needs.ProposeEffects(l.NewCall(resolve))
 	}
 }
 
@@ -189,7 +179,6 @@ func (l *Leader) resolveApplied(c *kernel.Call, outcome command.Outcome) {
 	f.mayOweTries = true
 	l.noteRequeued(f, outcome.Count)
 	l.endRounds(f, func(r *round) bool { return r.resolve == resolve })
-	f.creators.ReleaseEnded()
 	l.needs.FollowPending()
 }
 
@@ -266,7 +255,9 @@ func (l *Leader) Tick() {
 	for _, f := range l.sortedFamilies() {
 		queue := l.Machine.Updates.Pending(f.bag)
 		oldest := oldestOfEach(queue)
-		f.creators.ReleaseEnded()
+		if f.rest.length > 0 { // A rest may have ended.
+			l.MarkDirty()
+		}
 		l.endRounds(f, func(r *round) bool {
 			number, isWanted := oldest[r.Sought]
 			return r.resolve == nil && (!isWanted || number > r.Through || r.hasFound && l.HasStalled(r.foundAt))
@@ -294,14 +285,4 @@ func (l *Leader) stopFamily(f *family) {
 	for _, shard := range slices.Sorted(maps.Keys(f.tries)) {
 		l.Links.Withdraw(f.tries[shard], nil)
 	}
-}
-
-// hasRoomFor reports whether a quota lets a round's finding be logged.
-func (f *family) hasRoomFor(r *round) bool {
-	if !r.IsNone {
-		return true
-	}
-	creator, hasRoom := f.creators.Ask(r.Sought)
-	r.creator = cmp.Or(creator, r.creator)
-	return hasRoom
 }

@@ -263,7 +263,7 @@ func (st *State) Tried(c *command.Tried, _ *command.Decision) command.Outcome {
 	return st.requeueDeferred(bag, isDeferred)
 }
 
-// PutOff sends the updates that wait for room to the end of their queue.
+// PutOff is for the logs of release 0.5. It sends the updates that wait for room to the end of their queue.
 func (st *State) PutOff(c *command.PutOff) {
 	bag, isDeferred := store.NewBagKey(c.Space, wire.Waiting, c.Signature), map[*Pending]bool{}
 	for _, p := range st.Pending(bag) {
@@ -273,7 +273,7 @@ func (st *State) PutOff(c *command.PutOff) {
 }
 
 // requeueDeferred moves updates that wait for room to the end of their queue, as if they had been cancelled and sent again,
-// so that later batches get their turn. Their clients' later updates go with them, and so keep their order. See models/put_off.pml.
+// so that later batches get their turn. Their clients' later updates go with them, and so keep their order. See models/deferred.pml.
 func (st *State) requeueDeferred(bag store.BagKey, isDeferred map[*Pending]bool) command.Outcome {
 	if len(isDeferred) == 0 || st.Version() < wire.Version5 {
 		return command.Outcome{Status: command.Done}

@@ -1,7 +1,7 @@
-/* Pending updates of a wide bag that lack room under a quota go to the end of their queue (machine/updates/resolve.go, leader/rounds/put_off.go).
+/* Pending updates of a wide bag that lack room under a quota go to the end of their queue (machine/updates/resolve.go, leader/growing_updates.go).
  *
  * Updates 0 and 1 are one client's and have one pattern. Update 2 is a finish's, which needs no room, and has another. A
- * round's finding is of any age, and names the home or the part. A PutOff has any numbers, since it may be applied late.
+ * round's finding is of any age, and names the home or the part. A PutOff, which release 0.5 logs, has any numbers, since it may be applied late.
  * A Try and its answer may be lost, or come again at any later time. The client may cancel its updates or send them again.
  * wide_update.pml checks what the rounds find, so a match may come and go at any time here.
  *

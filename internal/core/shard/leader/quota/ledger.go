@@ -1,15 +1,16 @@
-package leader
+package quota
 
 import (
 	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // The leader of bookingShard adds up what all shards have booked. A booking is answered only once it is in the log, so
-// the next leader knows the room of a shard that it never hears. models/quota.pml checks this.
+// the next leader knows the room of a shard that it never hears.
 
 const (
 	bookingShard = 0
@@ -101,11 +102,11 @@ func (g *ledger) totalsBeside(booking *command.Booking, now time.Duration) (tota
 }
 
 // serveBooking works out the answer at once, so that of two bookings only the later sees the other.
-func (l *leader) serveBooking(c *call, asked *command.Booking) {
-	g, view := &l.ledger, l.term.Links.View()
+func (l *Leader) serveBooking(c *kernel.Call, asked *command.Booking) {
+	g, view := &l.ledger, l.Links.View()
 	if g.byShard == nil {
-		g.byShard, g.bySpace, g.beganAt = make([]heardBooking, view.Shards), map[uint64]spaceTotal{}, l.now()
-		for _, logged := range l.machine.Bookings() {
+		g.byShard, g.bySpace, g.beganAt = make([]heardBooking, view.Shards), map[uint64]spaceTotal{}, l.Now()
+		for _, logged := range l.Machine.Bookings() {
 			g.enter(heardBooking{Booking: logged})
 		}
 	}
@@ -114,16 +115,16 @@ func (l *leader) serveBooking(c *call, asked *command.Booking) {
 		c.Answer(command.Outcome{Status: command.Missed, Count: latest.Term})
 		return
 	}
-	g.enter(heardBooking{*asked, l.now()})
-	if g.reviewedAt == 0 || l.now()-g.reviewedAt >= bookEvery/4*view.TimeoutScale() {
-		g.review(l.now(), bookingSilence*view.TimeoutScale())
+	g.enter(heardBooking{*asked, l.Now()})
+	if g.reviewedAt == 0 || l.Now()-g.reviewedAt >= bookEvery/4*view.TimeoutScale() {
+		g.review(l.Now(), bookingSilence*view.TimeoutScale())
 	}
-	booked := &command.Booked{Totals: g.totalsBeside(asked, l.now()), Silent: g.silent, IsEarly: g.isEarly}
-	c.totals = &command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: wire.Append(nil, booked)}
-	if repeats(asked, latest) && repeats(asked, l.machine.Booking(asked.Shard)) {
-		l.confirm(c)
+	booked := &command.Booked{Totals: g.totalsBeside(asked, l.Now()), Silent: g.silent, IsEarly: g.isEarly}
+	c.Note = &command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: wire.Append(nil, booked)}
+	if repeats(asked, latest) && repeats(asked, l.Machine.Booking(asked.Shard)) {
+		l.Confirm(c)
 	} else {
-		l.propose(c)
+		l.Propose(c)
 	}
 }
 
@@ -132,12 +133,12 @@ func repeats(booking *command.Booking, earlier command.Booking) bool {
 }
 
 // bookingConfirmed also sees this leader's own bookings. See passLaterTerm.
-func (l *leader) bookingConfirmed(c *call, booking *command.Booking) {
-	if c.totals == nil {
-		l.quotas.term = max(l.quotas.term, booking.Term+1)
+func (l *Leader) bookingConfirmed(c *kernel.Call, booking *command.Booking) {
+	if c.Note == nil {
+		l.term = max(l.term, booking.Term+1)
 	} else {
-		c.Reply(c.totals)
+		c.Reply(c.Note.(*command.Answer))
 	}
 }
 
-func (l *leader) bookingApplied(c *call, _ result) { c.Reply(c.totals) }
+func (l *Leader) bookingApplied(c *kernel.Call, _ command.Outcome) { c.Reply(c.Note.(*command.Answer)) }
