@@ -108,3 +108,23 @@ func TestAnEmptiedSpaceKeepsItsQuotaAndHasRoomAgain(t *testing.T) {
 	own := spaces[slices.IndexFunc(spaces, func(info sl.SpaceInfo) bool { return info.Name == s.name })]
 	require.Equal(t, [2]int64{rowBytes, 1000}, [2]int64{*own.Bytes, own.MaxBytes})
 }
+
+// A move takes its batches on all shards at once.
+func TestAMoveFromManyShardsStopsNearItsTargetsQuota(t *testing.T) {
+	const quota, rowBytes, rows = 1 << 20, 1000, 8000
+	source := newSpace(t, map[string]int{"row": 1})
+	target := newSpaceAt(t, source.addrs, nil)
+	target.setQuota(quota)
+	var all []sl.Tuple
+	for key := range rows {
+		all = append(all, sl.Tuple{"row", key, make([]byte, rowBytes)})
+	}
+	for batch := range slices.Chunk(all, 2000) {
+		require.NoError(t, source.OutMany(source.ctx, batch))
+	}
+	anyRow := sl.Pattern{"row", sl.Int, sl.Bytes}
+	_, err := source.Move(source.ctx, anyRow, sl.ToSpace(target.name))
+	require.ErrorContains(t, err, "has a quota of")
+	require.InDelta(t, quota, target.setQuota(quota), quota/5)
+	require.Equal(t, rows, len(source.scan(anyRow))+len(target.scan(anyRow)))
+}

@@ -25,8 +25,6 @@ import (
 const (
 	// ProgressMark starts a cursor that holds a command.Progress. That of an older requeue starts with a zero.
 	ProgressMark = 0xff
-	// stepBytes bounds the tuples that one step takes, though each of its shards may take one.
-	stepBytes = 16 << 20
 	// progressBytes bounds the shards' cursors in a client's, each of which has a tuple's first field.
 	progressBytes = 256 << 10
 	// scoutPoll is how often a scout looks whether it waits only for silent shards.
@@ -252,7 +250,7 @@ func (o *step) Start() {
 		count := uint32(len(shards))
 		o.fan = o.Gateway.FanOutWide(len(o.Pattern), len(shards), func(i int) {
 			asked := stepFrom(&o.Request, o.progress.places[shards[i]])
-			asked.Request, asked.Max, asked.Bytes = partOf(o.Identity()), max(o.Max, 1)/count, min(stepBytes/count, limits.BatchBytes)
+			asked.Request, asked.Max, asked.Bytes = partOf(o.Identity()), max(o.Max, 1)/count, min(command.StepBytes/count, limits.BatchBytes)
 			o.ask(shards[i], &asked)
 		})
 	}

@@ -7,6 +7,9 @@ package command
 
 //msgp:tuple Step Scout Place Progress
 
+// StepBytes bounds the tuples that a request takes with all its Steps, though each may take one.
+const StepBytes = 16 << 20
+
 // Step takes one shard's next batch from a Place on. The leader logs it as a Take, or as a Close if it finds
 // nothing. The answer's Cursor is the next Place, or is empty if the Place stays as it is.
 type Step struct {

@@ -105,6 +105,11 @@ func (a *Allowance) fits(size, bytes int64) bool {
 	return size < a.limit && size+bytes <= a.limit+a.limit/limits.QuotaWriteMargin
 }
 
+// Headroom is how much more the space may hold before it has passed its margin, as far as this shard has heard.
+func (a *Allowance) Headroom() int64 {
+	return max(0, a.limit+a.limit/limits.QuotaWriteMargin-a.most(a.own()))
+}
+
 func (a *Allowance) mayBook(own, bytes int64) bool {
 	return !a.elsewhere.IsPartial && a.fits(a.most(own), bytes)
 }

@@ -52,6 +52,11 @@ func NewStep(take *command.Take, from command.Place, mostBytes int) Step {
 	return Step{Take: take, Place: from, mostBytes: mostBytes}
 }
 
+// Narrow keeps the batch to this shard's share of so many bytes, which the same request's other shards share too.
+func (s *Step) Narrow(bytes int64) {
+	s.mostBytes = max(1, int(int64(s.mostBytes)*min(bytes, command.StepBytes)/command.StepBytes))
+}
+
 // IsEmpty reports whether the walk has picked nothing.
 func (s *Step) IsEmpty() bool { return s.count == 0 }
 
