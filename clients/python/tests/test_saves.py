@@ -15,6 +15,7 @@ from pathlib import Path
 import pytest
 
 import shardline
+from shardline._saves import files
 from shardline._transport import wire
 from support import eventually
 
@@ -282,3 +283,17 @@ def test_jobs_leaves_an_unreachable_cluster(behind_proxy, proxy, in_a_job):
         cut_off(proxy)
         with pytest.raises(shardline.Unreachable), job if in_a_job else nullcontext():
             in_a_job or next(loop)
+
+
+def test_a_folder_that_changes_between_its_files_is_refused(tmp_path):
+    for name in "az":
+        (tmp_path / name).write_bytes(LARGE)
+
+    class Sink(io.BytesIO):
+        def write(self, data):
+            if self.tell() > 1.5 * len(LARGE):
+                (tmp_path / "a").write_bytes(b"later")
+            return super().write(data)
+
+    with pytest.raises(shardline.Invalid, match="changed while"):
+        files.pack(tmp_path, Sink())

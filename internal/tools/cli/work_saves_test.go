@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"net"
+	"os/exec"
 	"runtime"
 	"strings"
 	"syscall"
@@ -151,6 +152,12 @@ func TestRestartFiles(t *testing.T) {
 		"written in place on SIGTERM": stoppedProgramLeaves("last", `trap 'printf last > state; exit 0' TERM`+idles),
 		"written in place behind a script that has died": stoppedProgramLeaves("last",
 			`sh -c 'trap "sleep 0.2; printf last > state; exit" TERM`+idles+`'; echo unreached`),
+		"a crash behind a script that has died": stoppedProgramLeaves("",
+			`sh -c 'trap "printf half > state; kill -PIPE \$\$" TERM`+idles+`'; echo unreached`),
+		"a first part behind a script that has died": stoppedProgramLeaves("",
+			`trap 'until [ -s state ]; do sleep 0.01; done; exit 143' TERM
+			sh -c 'trap "printf half > state; sleep 1; exit 1" TERM`+idles+`' & wait`),
+		"results in Python's buffer": resultsInABuffer,
 		"cut short by SIGTERM": stoppedProgramLeaves("",
 			`trap 'exit 0' TERM; exec 3> state; printf half >&3`+idles),
 		"a crash in the handler": stoppedProgramLeaves("", `trap 'printf half > state; exit 1' TERM`+idles),
@@ -175,6 +182,18 @@ func eachJobHasItsOwnFile(s *shell) {
 		[ "$SHARDLINE_FAILURES" = 1 ] && echo "(\"result\", \"$(cat run/state log)\")"`)
 	s.ok("work", jobs, "--until-done", "-j", "3", "--signal-grace", "0", "--state-file", "run/state,log", "--", script)
 	s.sameLines("(\"result\", \"aaaa\")\n(\"result\", \"bbbb\")\n(\"result\", \"cccc\")", s.ok("scan", `("result", ?string)`))
+}
+
+func resultsInABuffer(s *shell) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		s.Skip("this needs python3")
+	}
+	s.add("a")
+	const program = `import os; print(("result", 1)); open("new", "w").write("after 1"); os.rename("new", "state"); os._exit(1)`
+	worker := s.command(clustertest.Binary(s), "work", jobs, "--limit", "1", "--state-file", "state", "--", "python3", "-c", program)
+	worker.Env = append(worker.Env, "PYTHONUNBUFFERED=")
+	require.Contains(s, worker.start().exits(0), "1 failed")
+	s.resumesFrom("", "--state-file", "state")
 }
 
 func writerIsKilled(s *shell) {

@@ -70,7 +70,7 @@ func (w *worker) run(working context.Context) (made []shardline.Tuple, err error
 		return nil, err
 	}
 	defer state.close()
-	started, itsWitness, err := w.startProgram(cmd, stderr, process.Stopping{Grace: s.running.killGrace, Around: state.aroundSignal})
+	started, itsWitness, err := w.startProgram(cmd, stderr, process.Stopping{Grace: s.running.killGrace, Around: state.aroundSignal, HearsOrphans: w.restarts != nil})
 	switch _ = writer.Close(); {
 	case errors.Is(err, syscall.E2BIG):
 		return nil, errors.New("its fields are too long to be a program's arguments")
@@ -106,7 +106,7 @@ func (w *worker) run(working context.Context) (made []shardline.Tuple, err error
 		s.inLoop.Load().Defer()
 	}
 	if err != nil || stop != nil || outsideStop != "" || hasBackground {
-		state.endCutShort(started, w.endedInOrder(cmd.ProcessState, stop != nil, outsideStop != ""))
+		w.endCutShort(state, started, cmd.ProcessState, stop != nil, outsideStop != "")
 	} else {
 		started.End(false)
 	}

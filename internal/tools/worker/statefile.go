@@ -57,6 +57,8 @@ func (w *worker) prepareRestarts() error {
 	if w.Env = append(w.Env, startDirVariable+folder); !filepath.IsAbs(w.path) {
 		w.path = folder + "/" + w.path
 	}
+	// A version is refused once the job has printed, which the worker cannot see while that is in a buffer.
+	w.Env = append(w.Env, "PYTHONUNBUFFERED=1")
 	w.restarts, err = restart.NewWatcher()
 	return err
 }
@@ -151,31 +153,29 @@ func (p *programState) poll(isUndisturbed func() bool) (stop func()) {
 }
 
 // endCutShort ends the session of a program whose job is not finished, and saves the restart file that it leaves.
-func (p *programState) endCutShort(started *process.Session, endedInOrder bool) {
-	if p.file == nil {
+// A write in place counts only if its writer has left as it was asked to, or by its own choice.
+func (w *worker) endCutShort(p *programState, started *process.Session, ending *os.ProcessState, wasAsked, wasSignalledByStranger bool) {
+	if p.file == nil || ending == nil {
 		started.End(true)
 		return
 	}
+	status, _ := ending.Sys().(syscall.WaitStatus)
+	inOrder := wasAsked && !w.isCrash(status) || !wasAsked && ending.ExitCode() == exitTryLater && !wasSignalledByStranger
 	p.wasLate = true
-	p.file.LookLast(endedInOrder)
-	// A script may die of the signal at once, while the program that it has started goes on to write.
-	haveLeft := started.End(true)
-	if p.file.LookLast(endedInOrder && haveLeft); !p.file.Exists() {
+	// A script may leave at the signal, while the program that it has started goes on to write.
+	p.file.LookLast(inOrder && !started.WasTerminated() && (ending.Exited() || started.IsOver()))
+	haveLeft := started.End(true) && !slices.ContainsFunc(started.Orphans, w.isCrash)
+	if p.file.LookLast(inOrder && wasAsked && haveLeft); !p.file.Exists() {
 		p.log("the program has not written it in the folder in which it was started")
 	}
 }
 
-// endedInOrder reports whether a program has left as it was asked to, or by its own choice. Otherwise it may have been cut short in a write.
-func (w *worker) endedInOrder(state *os.ProcessState, wasAsked, wasSignalledByStranger bool) bool {
-	if state == nil {
-		return false
-	}
-	if !wasAsked {
-		return state.ExitCode() == exitTryLater && !wasSignalledByStranger
-	}
-	signal := syscall.Signal(state.ExitCode() - 128) // as a shell reports it
-	if status, ok := state.Sys().(syscall.WaitStatus); ok && status.Signaled() {
+// isCrash is for a process that was asked to stop.
+func (w *worker) isCrash(status syscall.WaitStatus) bool {
+	code := status.ExitStatus()
+	signal := syscall.Signal(code - 128) // as a shell reports it
+	if status.Signaled() {
 		signal = status.Signal()
 	}
-	return state.Success() || state.ExitCode() == exitTryLater || signal == syscall.SIGTERM || signal > 0 && signal == w.NoticeSignal
+	return code != 0 && code != exitTryLater && signal != syscall.SIGTERM && (signal <= 0 || signal != w.NoticeSignal)
 }

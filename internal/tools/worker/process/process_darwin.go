@@ -34,6 +34,8 @@ func parentOf(pid int) int {
 // AdoptOrphans does nothing here, since process 1 always collects them.
 func AdoptOrphans() bool { return false }
 
+func setAdopting(bool) {}
+
 func processIDs() (pids []int) {
 	processes, _ := unix.SysctlKinfoProcSlice("kern.proc.all") // without it, only a program's own group is stopped
 	for i := range processes {

@@ -52,6 +52,14 @@ func parentOf(pid int) int {
 // AdoptOrphans makes this process the parent of its descendants' orphans, and reports whether it could.
 func AdoptOrphans() bool { return unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == nil }
 
+func setAdopting(isOn bool) {
+	var setting uintptr
+	if isOn {
+		setting = 1
+	}
+	_ = unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, setting, 0, 0, 0) // Every kernel since 3.4 has it.
+}
+
 func processIDs() (pids []int) {
 	entries, _ := os.ReadDir("/proc") // without it, only a program's own group is stopped
 	for _, entry := range entries {

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -28,6 +29,8 @@ type Stopping struct {
 	Grace func() time.Duration
 	// Around must call send, which sends a signal.
 	Around func(send func())
+	// HearsOrphans asks for [Session.Orphans].
+	HearsOrphans bool
 }
 
 // Session is a program and all that it starts.
@@ -39,6 +42,10 @@ type Session struct {
 	leaders map[int]bool
 	// terminate sends SIGTERM, once.
 	terminate func() (killAt time.Time)
+	// wasTerminated is set by that, and isAdopting by the first signal.
+	wasTerminated, isAdopting atomic.Bool
+	// Orphans says, after End, how the processes ended whose parents had left after the first signal.
+	Orphans []syscall.WaitStatus
 }
 
 // Start runs a program that was made by [exec.CommandContext]. When that context ends, its whole session gets SIGTERM.
@@ -50,6 +57,8 @@ func (g *Guard) Start(program *exec.Cmd, stopping Stopping) (*Session, error) {
 			addDescendants(s.leaders)
 		}
 		members := membersOf(s.leaders)
+		s.wasTerminated.Store(true)
+		s.adopt()
 		s.Around(func() {
 			if signalEach(members, syscall.SIGTERM) == 0 {
 				_ = syscall.Kill(-program.Process.Pid, syscall.SIGTERM) // it may have ended
@@ -67,7 +76,16 @@ func (g *Guard) Start(program *exec.Cmd, stopping Stopping) (*Session, error) {
 
 // Signal signals only the program itself.
 func (s *Session) Signal(signal syscall.Signal) {
+	s.adopt()
 	s.Around(func() { _ = s.program.Process.Signal(signal) }) // It may have ended.
+}
+
+// WasTerminated reports whether the whole session has had SIGTERM.
+func (s *Session) WasTerminated() bool { return s.wasTerminated.Load() }
+
+// IsOver reports whether no member runs any more.
+func (s *Session) IsOver() bool {
+	return !slices.ContainsFunc(membersOf(map[int]bool{s.program.Process.Pid: true}), func(pid int) bool { return !isZombie(pid) })
 }
 
 // HasExited reports whether the program itself has ended, even if it has not been collected.
@@ -87,6 +105,7 @@ func (s *Session) End(wasCutShort bool) (haveLeft bool) {
 		awaitSessions(s.leaders, killAt)
 		haveLeft = time.Now().Before(killAt)
 		killSessions(s.leaders)
+		s.collectOrphans()
 	}
 	_ = syscall.Kill(-leader, syscall.SIGKILL) // the group is usually empty by now
 	s.guard.tell(-leader, scope)

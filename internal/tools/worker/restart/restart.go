@@ -3,11 +3,12 @@
 // A torn file looks like any other, and a writer's death closes it as a finished write does. So a version counts
 // only when no process has it open for writing, and one of these holds:
 //
-//   - It was renamed into place.
+//   - It was renamed into place, and has not changed since.
 //   - It has stayed unchanged for a second, through which its program has run undisturbed.
 //   - Its program has ended in good order.
 //
-// The last two never hold for a write that had begun when the program was signalled. See journal/restart-files.md.
+// The last two never hold for a write that had begun when the program was signalled, or that may have met a full
+// disk. See journal/restart-files.md.
 package restart
 
 import (
@@ -36,6 +37,9 @@ const (
 // errRestless says that a file is never still for long enough.
 var errRestless = errors.New("it is kept open, or rewritten more than once a second; have the program write it under another name and then rename it")
 
+// errDiskFull says why a write in place is doubted.
+var errDiskFull = errors.New("its disk is full, so it may be incomplete; set TMPDIR to a folder with room")
+
 // File is the restart file of one run.
 type File struct {
 	watch  *watch
@@ -45,13 +49,17 @@ type File struct {
 	// take must copy a version, which is whole only if it ends with io.EOF. Refused hears why a version was not taken.
 	take    func(io.Reader) error
 	refused func(error)
+	// isDiskFull is replaced by tests.
+	isDiskFull func(folder string) bool
 
 	mu sync.Mutex
 	// doubted is the count of writes up to which a signal may have cut one short.
 	doubted uint64
 
 	// The rest belongs to whoever looks. handled is the last version that was captured or put back, and seen the last that was looked at.
-	handled, seen    version
+	handled, seen version
+	// renamed is what the last rename has brought. No event tells of a later write through a link.
+	renamed          version
 	rested, restless int
 }
 
@@ -75,7 +83,7 @@ func (v version) is(other version) bool {
 
 // Follow begins to watch a file in a folder, before its program starts. What is there by now is not captured. The caller must call Close.
 func (w *Watcher) Follow(folder string, names []string, take func(io.Reader) error, refused func(error)) (*File, error) {
-	f := &File{folder: folder, names: names, take: take, refused: refused}
+	f := &File{folder: folder, names: names, take: take, refused: refused, isDiskFull: isDiskFull}
 	for _, name := range names {
 		if err := os.MkdirAll(filepath.Dir(filepath.Join(folder, name)), 0o700); err != nil {
 			return nil, err
@@ -161,8 +169,13 @@ func (f *File) look(isVouchedFor func() bool) {
 	f.mu.Lock()
 	isDoubted := now.writes <= f.doubted
 	f.mu.Unlock()
-	// A program may leave just after it has emptied the file.
-	if !now.wasRenamed && (isDoubted || now.info.Size() == 0 || !isVouchedFor()) {
+	switch {
+	case f.cameByRename(now):
+	case f.isDiskFull(f.folder): // Many programs go on after a write has failed.
+		f.AroundSignal(func() {})
+		f.refused(errDiskFull)
+		return
+	case isDoubted || now.info.Size() == 0 || !isVouchedFor(): // A program may leave just after it has emptied the file.
 		return
 	}
 	err := f.capture(now)
@@ -173,6 +186,18 @@ func (f *File) look(isVouchedFor func() bool) {
 	if f.handled, f.restless = now, 0; err != nil {
 		f.refused(err)
 	}
+}
+
+// cameByRename reports whether a version is still as a rename has brought it.
+func (f *File) cameByRename(v version) bool {
+	if v.renames != f.renamed.renames {
+		f.renamed = v
+	}
+	if !v.wasRenamed || !v.is(f.renamed) {
+		return false
+	}
+	name, err := os.Lstat(f.path())
+	return err == nil && (name.Mode()&fs.ModeSymlink == 0 || !v.info.ModTime().After(name.ModTime()))
 }
 
 // errUnsettled says that a writer has the file open, or has had it open since it was looked at.
@@ -230,4 +255,11 @@ func (f *File) pack(to io.Writer, file *os.File, info fs.FileInfo) error {
 		}
 	}
 	return folder.Close()
+}
+
+// isDiskFull reports whether writes may be failing. A file system may refuse them while it still has a few blocks.
+func isDiskFull(folder string) bool {
+	const fewBytes = 1 << 20
+	var disk syscall.Statfs_t
+	return syscall.Statfs(folder, &disk) == nil && disk.Blocks > 0 && disk.Bavail*uint64(disk.Bsize) < fewBytes
 }

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -168,4 +169,53 @@ func TestOutputsAreTakenWhileTheyGrow(t *testing.T) {
 	require.FileExists(t, back+"/state")
 	content, _ := os.ReadFile(back + "/out/log")
 	require.Equal(t, "frame 1", string(content))
+}
+
+func TestARenameDoesNotVouchForLaterWritesUnderAnotherName(t *testing.T) {
+	for _, link := range []func(from, to string) error{os.Link, os.Symlink} {
+		r := newRun(t)
+		require.NoError(t, r.begin("real", 0, "whole").Close())
+		require.NoError(t, link(r.folder+"/real", r.folder+"/new"))
+		r.rename()
+		r.looks(1, true)
+		require.NoError(t, r.begin("real", os.O_TRUNC, "ha").Close())
+		r.LookLast(false)
+		r.hasTaken("whole")
+	}
+}
+
+func TestALinkDoesNotVouchForAFileThatIsWrittenAfterIt(t *testing.T) {
+	r := newRun(t)
+	require.NoError(t, os.Symlink("real", r.folder+"/new"))
+	r.rename()
+	require.NoError(t, r.begin("real", 0, "ha").Close())
+	require.NoError(t, os.Chtimes(r.folder+"/real", time.Time{}, time.Now().Add(time.Second))) // The file's clock is coarse.
+	r.LookLast(false)
+	r.hasTaken()
+}
+
+func TestTheFilesFolderMayBeMadeAgain(t *testing.T) {
+	r := newRun(t)
+	require.NoError(t, os.Remove(r.folder))
+	r.looks(1, true)
+	require.NoError(t, os.Mkdir(r.folder, 0o700))
+	r.write("1")
+	r.rests()
+	r.replace("2")
+	r.looks(1, true)
+	r.hasTaken("1", "2")
+}
+
+func TestAWriteInPlaceThatMayHaveMetAFullDiskIsNeverTaken(t *testing.T) {
+	r := newRun(t)
+	r.isDiskFull = func(string) bool { return true }
+	r.write("ha")
+	r.looks(1, true)
+	require.ErrorIs(t, r.refusal, errDiskFull)
+	r.isDiskFull = isDiskFull
+	r.rests()
+	r.LookLast(true)
+	r.write("whole")
+	r.rests()
+	r.hasTaken("whole")
 }

@@ -25,6 +25,7 @@ type Watcher struct {
 type watch struct {
 	watcher *Watcher
 	id      int32
+	folder  string
 	name    string
 	past    history
 }
@@ -44,20 +45,37 @@ func (w *Watcher) Close() { _ = unix.Close(w.inotify) }
 func (w *Watcher) add(path string) (*watch, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	id, err := unix.InotifyAddWatch(w.inotify, filepath.Dir(path), unix.IN_CLOSE_WRITE|unix.IN_MOVED_TO)
-	if err != nil {
+	added := &watch{watcher: w, folder: filepath.Dir(path), name: filepath.Base(path)}
+	if _, err := added.bind(); err != nil {
 		return nil, fmt.Errorf("watching the restart file: %w", err)
 	}
-	added := &watch{watcher: w, id: int32(id), name: filepath.Base(path)}
-	w.watches[added.id] = added
 	return added, nil
 }
+
+// bind watches the folder that has the path now, and reports whether that is a new one.
+func (w *watch) bind() (isNew bool, err error) {
+	id, err := unix.InotifyAddWatch(w.watcher.inotify, w.folder, unix.IN_CLOSE_WRITE|unix.IN_MOVED_TO)
+	if err != nil || int32(id) == w.id {
+		return false, err
+	}
+	w.unbind()
+	w.id = int32(id)
+	w.watcher.watches[w.id] = w
+	return true, nil
+}
+
+func (w *watch) unbind() {
+	delete(w.watcher.watches, w.id)
+	_, _ = unix.InotifyRmWatch(w.watcher.inotify, uint32(w.id)) // The folder may be gone.
+}
+
+// noteWrite is also for events that were missed, since the file may have been written in place then.
+func (w *watch) noteWrite() { w.past.writes, w.past.wasRenamed = w.past.writes+1, false }
 
 func (w *watch) remove() {
 	w.watcher.mu.Lock()
 	defer w.watcher.mu.Unlock()
-	delete(w.watcher.watches, w.id)
-	_, _ = unix.InotifyRmWatch(w.watcher.inotify, uint32(w.id)) // The folder may be gone.
+	w.unbind()
 }
 
 // history includes every close and rename that has ended by now.
@@ -65,6 +83,9 @@ func (w *watch) history() history {
 	all := w.watcher
 	all.mu.Lock()
 	defer all.mu.Unlock()
+	if isNew, _ := w.bind(); isNew { // The program may remove the folder, and make it again.
+		w.noteWrite()
+	}
 	for {
 		n, _ := unix.Read(all.inotify, all.buffer[:]) // It fails only when there is nothing to read.
 		if n <= 0 {
@@ -82,15 +103,15 @@ func (w *watch) history() history {
 
 func (w *Watcher) note(event unix.InotifyEvent, name []byte) {
 	switch one := w.watches[event.Wd]; {
-	case event.Mask&unix.IN_Q_OVERFLOW != 0: // Events are lost, so any file may have been written in place.
+	case event.Mask&unix.IN_Q_OVERFLOW != 0:
 		for _, each := range w.watches {
-			each.past.writes, each.past.wasRenamed = each.past.writes+1, false
+			each.noteWrite()
 		}
 	case one == nil || one.name != string(name):
 	case event.Mask&unix.IN_MOVED_TO != 0:
 		one.past.renames, one.past.wasRenamed = one.past.renames+1, true
 	default:
-		one.past.writes, one.past.wasRenamed = one.past.writes+1, false
+		one.noteWrite()
 	}
 }
 

@@ -19,7 +19,7 @@ import (
 
 const root = "shardline-saved-folder/"
 
-// Pack writes the state of a file or folder. It fails if a file changes while it is read.
+// Pack writes the state of a file or folder. It fails if any of that changes meanwhile.
 func Pack(to io.Writer, path string) error {
 	info, err := os.Stat(path)
 	if err != nil {
@@ -32,19 +32,55 @@ func Pack(to io.Writer, path string) error {
 	if err := f.Add(path, "."); err != nil {
 		return err
 	}
+	// Files from before and after a change would make a state that never was.
+	err = walk(path, ".", func(name string, info fs.FileInfo) error {
+		if before := f.added[name]; before == nil || !info.IsDir() && !IsSame(before, info) {
+			return errChanged(filepath.Join(path, name))
+		}
+		delete(f.added, name)
+		return nil
+	})
+	if err == nil && len(f.added) > 0 {
+		err = errChanged(path)
+	}
+	if err != nil {
+		return err
+	}
 	return f.Close()
+}
+
+func errChanged(path string) error {
+	return fmt.Errorf("%s changed while it was being saved; save it once it is completely written", path)
+}
+
+// walk visits all that is within a folder of parent. Unlike with [fs.WalkDir], names need not be UTF-8.
+func walk(parent, folder string, visit func(name string, info fs.FileInfo) error) error {
+	entries, err := os.ReadDir(parent + "/" + folder)
+	for i := 0; err == nil && i < len(entries); i++ {
+		var info fs.FileInfo
+		name := filepath.Join(folder, entries[i].Name())
+		if info, err = entries[i].Info(); err == nil {
+			err = visit(name, info)
+		}
+		if err == nil && info.IsDir() {
+			err = walk(parent, name, visit)
+		}
+	}
+	return err
 }
 
 // Folder writes a folder's state, entry by entry.
 type Folder struct {
 	archive *tar.Writer
+	// added has each entry as it was before its copy.
+	added map[string]fs.FileInfo
 	// MayGrow lets a file grow while it is read. It is then saved as it was at first.
 	MayGrow bool
 }
 
 // NewFolder begins a state, which is whole once Close has succeeded.
 func NewFolder(to io.Writer) *Folder {
-	f := &Folder{archive: tar.NewWriter(to)}
+	f := &Folder{archive: tar.NewWriter(to), added: map[string]fs.FileInfo{}}
 	_ = f.archive.WriteHeader(&tar.Header{Typeflag: tar.TypeDir, Name: root, Mode: 0o700}) // The archive keeps its first error.
 	return f
 }
@@ -54,18 +90,9 @@ func (f *Folder) Close() error { return f.archive.Close() }
 
 // Add adds the file or folder with this name in parent, if there is one. Symbolic links within a folder stay links.
 func (f *Folder) Add(parent, name string) error {
-	return fs.WalkDir(os.DirFS(parent), name, func(name string, entry fs.DirEntry, err error) error {
-		switch {
-		case entry == nil && errors.Is(err, fs.ErrNotExist) && name != ".":
-			return nil
-		case err != nil || name == ".":
-			return err
-		}
-		path := filepath.Join(parent, name)
-		info, err := entry.Info()
-		switch {
-		case err != nil:
-			return err
+	add := func(name string, info fs.FileInfo) (err error) {
+		path := parent + "/" + name
+		switch f.added[name] = info; {
 		case info.IsDir():
 			return f.archive.WriteHeader(header(tar.TypeDir, name, info))
 		case info.Mode()&fs.ModeSymlink != 0:
@@ -77,7 +104,19 @@ func (f *Folder) Add(parent, name string) error {
 		default:
 			return withFile(path, info, func(file *os.File, info fs.FileInfo) error { return f.AddFile(name, file, info) })
 		}
-	})
+	}
+	if name != "." {
+		info, err := os.Stat(parent + "/" + name)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		} else if err == nil {
+			err = add(name, info)
+		}
+		if err != nil || !info.IsDir() {
+			return err
+		}
+	}
+	return walk(parent, name, add)
 }
 
 // AddFile adds a file that has just been opened, and that info describes.
@@ -116,7 +155,7 @@ func copyFile(to io.Writer, file *os.File, before fs.FileInfo, mayGrow bool) err
 	_, err := io.CopyN(to, file, before.Size())
 	after, _ := file.Stat() // It is open.
 	if errors.Is(err, io.EOF) || err == nil && !mayGrow && !IsSame(before, after) {
-		return fmt.Errorf("%s changed while it was being saved; save it once it is completely written", file.Name())
+		return errChanged(file.Name())
 	}
 	return err
 }

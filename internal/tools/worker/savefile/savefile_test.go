@@ -85,3 +85,27 @@ func TestAFolderStaysInItsPlace(t *testing.T) {
 		require.NoFileExists(t, outer+"/stray")
 	}
 }
+
+func TestAFolderIsRefusedIfItChangesBetweenItsFiles(t *testing.T) {
+	for _, change := range []string{"/a", "/added"} {
+		folder, writes := t.TempDir(), 0
+		write(t, folder+"/a", "1")
+		write(t, folder+"/z", "1")
+		var count int
+		require.NoError(t, Pack(writerFunc(func() { count++ }), folder))
+		require.ErrorContains(t, Pack(writerFunc(func() {
+			if writes++; writes == count*2/3 { // The first file has been copied.
+				write(t, folder+change, "22")
+			}
+		}), folder), "changed while")
+	}
+}
+
+func TestNamesNeedNotBeText(t *testing.T) {
+	folder := t.TempDir()
+	if os.Mkdir(folder+"/\xff", 0o700) != nil {
+		t.Skip("this file system takes only UTF-8")
+	}
+	write(t, folder+"/\xff/\xe9", "1")
+	require.FileExists(t, roundTrip(t, folder)+"/\xff/\xe9")
+}

@@ -27,7 +27,7 @@ class Sink(Protocol):
 
 
 def pack(source: Source, sink: Sink) -> None:
-    """Write the state of source. Raise if a file changes while it is read."""
+    """Write the state of source. Raise if any of it changes meanwhile."""
     if not isinstance(source, (str, os.PathLike)):
         sink.write(view_of(source, "save"))
     elif not os.fspath(source):
@@ -38,11 +38,26 @@ def pack(source: Source, sink: Sink) -> None:
             shutil.copyfileobj(file, sink, _CHUNK_BYTES)
             _check_unchanged(file, before)
     else:
+        versions = _versions(Path(source))
         with tarfile.open(fileobj=sink, mode="w|", bufsize=1 << 16) as archive:  # type: ignore[call-overload]
             root = tarfile.TarInfo(_ROOT)
             root.type, root.mode = tarfile.DIRTYPE, 0o700
             archive.addfile(root)
             _add_entries(archive, Path(source), _ROOT)
+        # Files from before and after a change would make a state that never was.
+        if changes := versions ^ _versions(Path(source)):
+            raise _changed(min(changes)[0])
+
+
+def _versions(folder: Path) -> set[tuple[Path, int, int, int]]:
+    versions = set()
+    for path in folder.iterdir():
+        now = path.lstat()
+        if stat.S_ISDIR(now.st_mode):
+            versions |= {(path, now.st_ino, 0, 0), *_versions(path)}
+        else:
+            versions.add((path, now.st_ino, now.st_size, now.st_mtime_ns))
+    return versions
 
 
 def _add_entries(archive: tarfile.TarFile, folder: Path, name: str) -> None:
@@ -73,9 +88,13 @@ def _open_regular(path: Path) -> IO[bytes]:
 def _check_unchanged(file: IO[bytes], before: os.stat_result) -> None:
     after = os.fstat(file.fileno())
     if (after.st_size, after.st_mtime_ns) != (before.st_size, before.st_mtime_ns):
-        raise Invalid(
-            f"{file.name} changed while it was being saved; save it once it is completely written"
-        )
+        raise _changed(file.name)
+
+
+def _changed(path: object) -> Invalid:
+    return Invalid(
+        f"{path} changed while it was being saved; save it once it is completely written"
+    )
 
 
 def unpack(path: Path) -> None:
