@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"flag"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -308,7 +309,8 @@ func (m *model) survey() {
 		return
 	}
 	s := NewSurvey(m.known, []*Record{&m.record})
-	for _, j := range m.running {
+	for _, holder := range slices.Backward(slices.Sorted(maps.Keys(m.running))) { // A shard visits the newest first.
+		j := m.running[holder]
 		seen := m.describe(j.holder)
 		if seen.Ended, seen.Copier, seen.Since = j.ended, j.copier, m.now-j.endedAt; j.copy != nil {
 			if seen.Copy, seen.Copier, seen.Since = j.copy.id, j.copy.machine.id, m.now-j.copy.start; m.neverReplaces {

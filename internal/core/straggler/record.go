@@ -59,9 +59,12 @@ func (r *Record) Finish(run *Job) {
 	r.addScore(run.Worker, scoreOf(run.Age, r.LengthMillis/r.LengthCount))
 }
 
-// Outrun notes a run that its job's other run has beaten. It would have taken longer, so it can only count against its worker.
+// Outrun notes a run that its job's other run has beaten. A long run seldom loses unless its
+// machine is sick, so that also ends whatever credit its worker has earned before.
 func (r *Record) Outrun(run *Job) {
-	r.addScore(run.Worker, max(scoreOf(run.Age, r.LengthMillis/max(r.LengthCount, 1)), 0))
+	if change := scoreOf(run.Age, r.LengthMillis/max(r.LengthCount, 1)); change > 0 {
+		r.addScore(run.Worker, change-min(r.scores[run.Worker]+r.olderScores[run.Worker], 0))
+	}
 }
 
 func scoreOf(age, mean uint64) float32 {
