@@ -58,7 +58,7 @@ So a copy that hangs without warning is replaced, but can take the end past the 
 
 ## On real nodes
 
-These are single runs of `bench fleet` on four cores, which other work shared at times, with three nodes. All were verified. They are from before the last change below.
+These are single runs of `bench fleet` on four cores, which other work shared at times, with three nodes. All were verified. They are from before the changes to credit and to the count below.
 
 | Run | End, in longest jobs | `discarded`, % | Server µs a job |
 |---|--:|--:|--:|
@@ -74,6 +74,7 @@ The first three have only four jobs a slot, so their copies cost under 0.7 s a s
 - **Finished jobs alone.** They are the short ones, so the healthy run above first cost 1.12%, and the model 1.37%. The lengths now count the running jobs, by Kaplan and Meier.
 - **Silence without saves.** It then only repeated the rule of lateness with a lower limit, and replaced a healthy copy a second before its end, at 2.13 lengths.
 - **Credit for ever.** A machine that hung after hours of health was never found slow. Losing a long run to a copy now ends its credit. Together with a fixed order of the model's survey, which had been random, that took the worst late hang from 2.07 to 1.90, and a tenth of them from 8.55 to 3.77.
+- **A count that went with the claim.** A copy that saves and then fails sends its job back to the bag, which forgot how many there had been. A tester's broken worker so stopped a healthy holder 73 times in 90 s. The count now stays in the job's note.
 - **The cluster's clock.** In the simulation, one jump of the clock made a bag's jobs late only after 94 minutes, and an outage would do the same. A cap at a multiple of the usual length would copy every real job of a screen whose filter ends most at once. So a leader logs such breaks, and lengths leave them out.
 
 The simulation also found [a claim whose loss was never told](bugs/2450-dead-keeper.md).

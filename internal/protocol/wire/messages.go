@@ -507,6 +507,8 @@ type Note struct {
 	PassedOver uint64 `msg:"passed_over,omitempty"`
 	// Saved is the job's last save, or nil.
 	Saved *Saved `msg:"saved,omitempty"`
+	// Copies counts the job's second copies up to the last one that sent it back to its bag. Clients do not need it.
+	Copies uint32 `msg:"cp,omitempty"`
 	// IsSecondCopy says that another worker had the job when this claim was made, and keeps it.
 	IsSecondCopy bool `msg:"second_copy,omitempty"`
 	// Group is the ID of the group that the job is a member of, whose last job is on GroupShard. GroupSpace is that job's space

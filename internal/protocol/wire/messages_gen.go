@@ -1105,8 +1105,8 @@ func (z *Lease) Msgsize() (s int) {
 func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.Index == 0 {
 		zb0001Len--
@@ -1140,25 +1140,29 @@ func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.IsSecondCopy == false {
+	if z.Copies == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Group == 0 {
+	if z.IsSecondCopy == false {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.GroupShard == 0 {
+	if z.Group == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.GroupSpace == 0 {
+	if z.GroupShard == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.AllowParked == false {
+	if z.GroupSpace == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000
+	}
+	if z.AllowParked == false {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1217,26 +1221,31 @@ func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "cp"
+			o = append(o, 0xa2, 0x63, 0x70)
+			o = msgp.AppendUint32(o, z.Copies)
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "second_copy"
 			o = append(o, 0xab, 0x73, 0x65, 0x63, 0x6f, 0x6e, 0x64, 0x5f, 0x63, 0x6f, 0x70, 0x79)
 			o = msgp.AppendBool(o, z.IsSecondCopy)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "g"
 			o = append(o, 0xa1, 0x67)
 			o = msgp.AppendUint64(o, z.Group)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "gs"
 			o = append(o, 0xa2, 0x67, 0x73)
 			o = msgp.AppendUint32(o, z.GroupShard)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "gn"
 			o = append(o, 0xa2, 0x67, 0x6e)
 			o = msgp.AppendUint64(o, z.GroupSpace)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "gp"
 			o = append(o, 0xa2, 0x67, 0x70)
 			o = msgp.AppendBool(o, z.AllowParked)
@@ -1328,6 +1337,12 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "cp":
+			z.Copies, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Copies")
+				return
+			}
 		case "second_copy":
 			z.IsSecondCopy, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1378,7 +1393,7 @@ func (z *Note) Msgsize() (s int) {
 	} else {
 		s += z.Saved.Msgsize()
 	}
-	s += 12 + msgp.BoolSize + 2 + msgp.Uint64Size + 3 + msgp.Uint32Size + 3 + msgp.Uint64Size + 3 + msgp.BoolSize
+	s += 3 + msgp.Uint32Size + 12 + msgp.BoolSize + 2 + msgp.Uint64Size + 3 + msgp.Uint32Size + 3 + msgp.Uint64Size + 3 + msgp.BoolSize
 	return
 }
 

@@ -149,6 +149,25 @@ func TestIdleSlotsCostNothingAndCopiesThatAlwaysFailAreFew(t *testing.T) {
 	})
 }
 
+// Each such copy stops the holder, and sends the job back to its bag.
+func TestCopiesThatSaveAndThenFailLetAHealthyRunFinish(t *testing.T) {
+	playStragglers(t, func(l *leaseScript) {
+		holder, broken := l.straggle(func() {}), l.newClientAt(l.other)
+		for stops := 0; ; stops++ {
+			l.require(stops < 10, "the holder is stopped again and again", l.openCalls)
+			waiting := l.claimOrCopy(broken)
+			if !l.task.Await(6*time.Second, func() bool { return !waiting.open() }) {
+				l.finish(holder)
+				return
+			}
+			second := waiting.reply.Claims[0]
+			require.NoError(t, l.save(broken, second, 1))
+			broken.must(l.task, wire.Request{Op: wire.OpFail, Claim: &second})
+			holder = l.claim(withCopies)
+		}
+	})
+}
+
 func (l *leaseScript) save(c *client, claim wire.ClaimID, serial uint64) error {
 	return c.must(l.task, wire.Request{Op: wire.OpSettle, Shard: claim.Shard, Saves: []wire.Save{{Claim: claim.Secret, Serial: serial}}}).SaveErr(0)
 }

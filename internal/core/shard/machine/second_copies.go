@@ -37,7 +37,7 @@ func (m *Machine) claimCopy(c *command.ClaimCopy, _ *command.Pick) command.Outco
 	second.comebacks = holder.comebacks
 	m.claims.markAsCopy(second)
 	isPromoted := holder.Secret() != c.Holder
-	if pair = m.copies.Of(holder.Secret()); isPromoted {
+	if pair = m.pairOf(holder); isPromoted {
 		pair.Ended++
 	}
 	if pair.Copy, pair.Yields, pair.KeptBefore = c.Secret, c.Yields, 0; holder.Saved() != nil {
@@ -53,6 +53,15 @@ func (m *Machine) claimCopy(c *command.ClaimCopy, _ *command.Pick) command.Outco
 	}
 	outcome.Notes = []wire.Note{note}
 	return outcome
+}
+
+// pairOf returns a holder's pair. A job that has come back from its bag goes on with the count in its note.
+func (m *Machine) pairOf(holder *Claim) secondcopy.Pair {
+	pair := m.copies.Of(holder.Secret())
+	if holder.note != nil && holder.note.Copies > pair.Ended {
+		pair.Ended, pair.EndedAt = holder.note.Copies, holder.Stamp()
+	}
+	return pair
 }
 
 func (m *Machine) loadCopies() {
@@ -156,7 +165,9 @@ func (m *Machine) endsOneOfTwo(claim *Claim, note wire.Note, isLastTry bool) boo
 	case claim:
 		holder, hasSaved := m.holderOf(second), m.madeLastSave(second)
 		if m.removeClaim(second); hasSaved {
-			m.handBackAhead(holder, holder.Note(), 0)
+			kept := holder.Note()
+			kept.Copies = m.copies.Of(holder.Secret()).Ended // Otherwise such copies could stop every later holder at once.
+			m.handBackAhead(holder, kept, 0)
 		}
 	default:
 		m.promoteCopy(second, note)
@@ -260,7 +271,7 @@ func (m *Machine) describe(claim *Claim, since func(stamp uint64) uint64) stragg
 // DescribeRun returns what a survey needs to know of a holder's job.
 func (m *Machine) DescribeRun(holder *Claim, now uint64) straggler.Job {
 	since := func(stamp uint64) uint64 { return now - min(now, stamp) }
-	job, pair := m.describe(holder, since), m.copies.Of(holder.Secret())
+	job, pair := m.describe(holder, since), m.pairOf(holder)
 	job.Ended, job.Copier, job.Since = pair.Ended, pair.Copier, since(pair.EndedAt)
 	if second := m.copyOf(holder); second != nil {
 		job.Copy, job.Copier, job.Since = second.Secret(), second.client, second.Age(now)
