@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/bill"
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/server/auth"
@@ -15,6 +16,7 @@ import (
 type spaceUse struct {
 	bags                   []admin.Bag
 	fleets                 []admin.Fleet
+	bills                  []admin.Bill
 	connections, diskBytes map[uint64]uint64
 }
 
@@ -27,7 +29,7 @@ func (s *server) measureSpaces(ctx context.Context) (*spaceUse, error) {
 		}
 		use.fleets = cs.gateway.Fleets()
 		cs.gateway.ListLedBags(func(found admin.Bags) {
-			use.bags = found.Bags
+			use.bags, use.bills = found.Bags, found.Bills
 			close(inspected)
 		})
 	})
@@ -92,6 +94,11 @@ func (s *server) scrapeSpaces(out *metrics.Scrape, grant *auth.Grant) {
 				scrapeFleet(out, fleet.SlotUse, []string{"space", space.Name, "bag", notation.Text(fleet.Pattern)})
 			}
 		}
+		for i := range use.bills {
+			if use.bills[i].Space == space.ID {
+				scrapeBill(out, &use.bills[i].Times, space.Name)
+			}
+		}
 		out.Gauge("space_claims", "Claims in shards led here.", float64(claims), "space", space.Name)
 		out.Gauge("space_connections", "Clients here whose latest request was for the space.", float64(use.connections[space.ID]), "space", space.Name)
 		out.Gauge("space_disk_bytes", "About what the space's checkpoints take on this node's disk.", float64(use.diskBytes[space.ID]), "space", space.Name)
@@ -112,5 +119,13 @@ func scrapeFleet(out *metrics.Scrape, use admin.SlotUse, labels []string) {
 	out.Gauge("worker_busy_slots", "How many of those slots have lately run a job, in the mean.", use.BusySlots, labels...)
 	out.Counter("workers_joined", "Worker loops that have started here.", use.Joined, labels...)
 	out.Counter("workers_left", "Worker loops that have ended or died here.", use.Left, labels...)
-	out.Counter("worker_wasted_seconds", "The time of tries that failed, were stopped or died with their workers.", use.WastedMillis/1000, labels...)
+}
+
+// scrapeBill gives gauges, since a worker that was taken for dead may come back and correct them.
+func scrapeBill(out *metrics.Scrape, t *bill.Times, space string) {
+	out.Gauge("bill_paid_seconds", "The slot time of the space's workers, if its bill is led here.", float64(t.Paid())/1000, "space", space)
+	out.Gauge("bill_in_progress_seconds", "The part of it that is neither useful nor lost yet.", float64(t[bill.Open])/1000, "space", space)
+	for _, cause := range bill.Causes {
+		out.Gauge("bill_lost_seconds", "The part of it that is lost, by cause.", float64(t[cause.Part])/1000, "space", space, "cause", cause.Name)
+	}
 }

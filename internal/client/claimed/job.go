@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/client/history"
+	"github.com/shardline/shardline/internal/client/meter"
 	"github.com/shardline/shardline/internal/client/progress"
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/claimid"
@@ -46,6 +47,8 @@ type Job struct {
 	Requested, Arrived time.Duration
 	// Waited is how long after the request they began at the earliest, by the node's clock.
 	Waited time.Duration
+	// Run is the time of its last run in a loop, until that is booked.
+	Run meter.Run
 	// Try is the job's run in a loop that records those. IsRecordedByFinish says that it is among the results.
 	Try                *history.Try
 	IsRecordedByFinish bool

@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/client/health"
 	"github.com/shardline/shardline/internal/client/losses"
+	"github.com/shardline/shardline/internal/protocol/bill"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -217,7 +218,6 @@ func (b *batch) runPart(jobs []*claimed.Job) (verdict health.Verdict, err error)
 	run := jobRun{started: clock()}
 	answers, err := b.call(jobs)
 	if run.took = clock() - run.started; err != nil {
-		b.meter.waste(run.took)
 		switch isRepeated := errors.Is(err, ErrRunAgain); {
 		case (isRepeated || len(jobs) > 1 && b.isChargeable(err)) && b.discardValues(jobs) != nil:
 			b.ahead.handBack(jobs...)
@@ -231,6 +231,10 @@ func (b *batch) runPart(jobs []*claimed.Job) (verdict health.Verdict, err error)
 		answers = []Answer{{Err: err}}
 	} else {
 		run.answers = len(answers)
+		for i := run.answers - 1; i > 0; i-- { // The first job has had all the time.
+			b.meter.Book(&jobs[i].Run, bill.Failures)
+			jobs[i].Run = jobs[0].Run.Split(i + 1)
+		}
 	}
 	if b.slot.noteTry(run, jobs...); err != nil {
 		b.handBackCutShort(jobs[1:], err)
@@ -249,7 +253,6 @@ func (b *batch) setRepeatsAside(jobs []*claimed.Job, answers []Answer, run jobRu
 	for i, job := range jobs {
 		if isRepeat(answers[i]) {
 			repeats, job.Try = append(repeats, job), nil // Only a job's last run is recorded.
-			b.meter.waste(run.share())
 		} else {
 			others = append(others, job)
 		}

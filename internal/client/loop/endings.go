@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/client/health"
+	"github.com/shardline/shardline/internal/protocol/bill"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
@@ -68,7 +69,6 @@ func (l *loop) conclude(claim *claimed.Job, run jobRun, err error) (health.Verdi
 		l.resultsRefused.Store(isRefused)
 	}
 	if err != nil {
-		l.meter.waste(run.share())
 		return l.blame(claim, run, err, "its results were refused")
 	}
 	if !run.isNoted {
@@ -77,6 +77,7 @@ func (l *loop) conclude(claim *claimed.Job, run jobRun, err error) (health.Verdi
 	if !l.resultsStored.Load() {
 		l.resultsStored.Store(true)
 	}
+	l.meter.Book(&claim.Run, bill.Finished)
 	return health.Verdict{}, l.ended(claim, JobFinished, nil, nil)
 }
 
@@ -194,6 +195,7 @@ func (l *loop) ended(claim *claimed.Job, outcome Outcome, cause, callErr error) 
 // standing, the client releases it when it can, since its connection may outlive the loop.
 func (l *loop) letGo(claim *claimed.Job, callErr error) {
 	l.hold(-1)
+	l.bookLoss(claim, callErr)
 	claim.EndProgress()
 	if callErr != nil && errcode.Is(callErr, errcode.NoSpace) {
 		l.lostToEmptying.Store(true)

@@ -26,8 +26,10 @@ import (
 	"github.com/shardline/shardline/internal/client/health"
 	"github.com/shardline/shardline/internal/client/history"
 	"github.com/shardline/shardline/internal/client/losses"
+	"github.com/shardline/shardline/internal/client/meter"
 	"github.com/shardline/shardline/internal/client/order"
 	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/protocol/bill"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -99,7 +101,7 @@ type loop struct {
 	blocked     atomic.Int64 // the claims that are unanswered
 	running     atomic.Int64 // the slots that are in the handler
 	heldUp      atomic.Int64 // those of them with a call that waits for the pipeline
-	meter       slotMeter
+	meter       *meter.Meter
 	callbacks   callbacks
 	lastFailure atomic.Pointer[error]
 	// resultsRefused is set from a finish that was refused until one that is not.
@@ -151,16 +153,16 @@ func run(ctx context.Context, space *Space, config Config) error {
 	case len(config.Spaces) == 1:
 		space = space.Other(config.Spaces[0])
 	}
-	return newLoop(space, config).run(ctx)
+	return newLoop(space, config, meter.NewPool(config.Slots, clock())).run(ctx)
 }
 
-func newLoop(space *Space, config Config) *loop {
+func newLoop(space *Space, config Config, paid *meter.Pool) *loop {
 	l := &loop{
 		Config: config, space: space, jobs: config.Stages[len(config.Stages)-1],
 		health: health.NewRecordFor(config.Pattern, config.Slots), slotHealth: health.NewSlots(config.Slots), spread: &losses.Spread{Slots: config.Slots},
 		deferredRoom: semaphore.NewWeighted(deferredBytes), asideRoom: semaphore.NewWeighted(asideBytes), readPatterns: config.Reads.Patterns(),
 	}
-	l.meter.since = make([]atomic.Int64, l.Slots)
+	l.meter = paid.NewMeter()
 	lease := cmp.Or(fromMillis(l.Lease.Millis), limits.DefaultLease)
 	l.startLimit = min(oldestStart, lease)
 	l.patience = min(fromMillis(l.Lease.MaxAgeMillis)/4, lease)
@@ -401,6 +403,7 @@ func (l *loop) receive(claims []claimed.Job, sentAt time.Duration) {
 		claims[i].Requested, claims[i].Arrived = sentAt, arrived
 	}
 	l.company.forget(claims[0].Terms.Space)
+	l.meter.Enter(claims[0].Terms.Space, sentAt)
 	l.hold(int64(len(claims)))
 }
 
@@ -458,9 +461,6 @@ func (l *loop) endRun(claim *claimed.Job, slot *Slot, run jobRun, results Result
 		run.deferring = slot
 	}
 	if failure != nil {
-		if l.Batches.Size == 0 || run.answers > 0 {
-			l.meter.waste(run.share())
-		}
 		verdict, err = l.handlerFailed(claim, slot.Index, run, failure)
 		return nil, verdict, err
 	}
@@ -508,7 +508,8 @@ func (l *loop) callHandler(claim *claimed.Job, others []*claimed.Job, slot *Slot
 		return nil, ErrNotStarted
 	}
 	l.running.Add(1)
-	l.meter.begin(slot.Index)
+	l.meter.Book(&claim.Run, bill.Failures) // It may have run before under this claim.
+	l.meter.Begin(started, claim.IsSecondCopy)
 	l.enterCallback()
 	defer func() {
 		switch wasStopped := h.end(); {
@@ -518,7 +519,10 @@ func (l *loop) callHandler(claim *claimed.Job, others []*claimed.Job, slot *Slot
 		case wasStopped && err != nil && !errors.Is(err, ErrNotStarted):
 			err = errLost
 		}
-		l.meter.end(slot.Index)
+		claim.Run = l.meter.End(started, clock())
+		if run := h.progress.Load(); run != nil {
+			claim.Run.Saves = run.Meter()
+		}
 		l.running.Add(-1)
 		l.leaveCallback()
 		if panicked := recover(); panicked != nil {

@@ -32,6 +32,7 @@ func ProgressOf(ctx context.Context) (*progress.Run, error) {
 		return run, nil
 	}
 	start := progress.Start{At: time.Now().Add(h.started - clock()), Notice: h.loop.noticed.Done()}
+	start.Meter = h.loop.meter.NewSaves(h.claim.Saved != nil)
 	if h.loop.Grace > 0 || h.loop.GraceOver != nil {
 		start.Part = h.part
 	}

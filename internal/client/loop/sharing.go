@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/client/campaign"
+	"github.com/shardline/shardline/internal/client/meter"
 	"github.com/shardline/shardline/internal/client/shares"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -61,8 +62,9 @@ func runShared(ctx context.Context, space *Space, config Config) error {
 	if config.Limit > 0 {
 		config.Limit, config.Handle = 0, s.withinLimit(config.Handle)
 	}
+	paid := meter.NewPool(config.Slots, clock())
 	for i, own := range shares.NewPool(config.Slots, len(config.Spaces)) {
-		l := newLoop(space.Other(config.Spaces[i]), config)
+		l := newLoop(space.Other(config.Spaces[i]), config, paid)
 		l.portion, s.loops = &portion{sharing: s, Space: own}, append(s.loops, l)
 		l.spread = s.loops[0].spread
 		for index := range config.Slots {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardline/shardline/internal/client/meter"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
@@ -53,6 +54,8 @@ type draft struct {
 	State
 	serial    uint64
 	ranMillis uint64
+	// after is how long this run had lasted.
+	after time.Duration
 	// value is set once a large state has been put.
 	value *wire.Value
 	// hasLostValue is set once that has gone before its save, as it can in an outage. It is put once more.
@@ -78,6 +81,8 @@ type Start struct {
 	Notice <-chan struct{}
 	// Part, unless it is nil, is called once such a save is stored, and before anybody hears of that. It must not block or use the run.
 	Part func()
+	// Meter, unless it is nil, hears what the run has stored, and how long it has waited.
+	Meter *meter.Saves
 }
 
 // Save returns at once. The state leaves when it is due, unless a newer one has replaced it by then. If the cluster
@@ -89,6 +94,7 @@ func (r *Run) Save(state State) error {
 
 // SaveAndWait returns nil once the cluster has stored this state or a newer one. If ctx ends first, the save goes on.
 func (r *Run) SaveAndWait(ctx context.Context, state State) error {
+	defer r.notePause(time.Now())
 	serial, err := r.save(state, true)
 	if err != nil {
 		return err
@@ -126,7 +132,8 @@ func (r *Run) save(state State, isHurried bool) (serial uint64, err error) {
 	}
 	r.waiting.discard()
 	r.made = s.nextSerial()
-	r.waiting = &draft{State: state, serial: r.made, ranMillis: uint64(max(time.Since(r.start.At).Milliseconds(), 0))}
+	r.waiting = &draft{State: state, serial: r.made, after: max(time.Since(r.start.At), 0)}
+	r.waiting.ranMillis = uint64(r.waiting.after.Milliseconds())
 	if r.start.Saved != nil {
 		r.waiting.ranMillis += r.start.Saved.RanMillis
 	}
@@ -143,6 +150,11 @@ func (r *Run) save(state State, isHurried bool) (serial uint64, err error) {
 	s.schedule(r)
 	return r.made, nil
 }
+
+// Meter is that of the run's start.
+func (r *Run) Meter() *meter.Saves { return r.start.Meter }
+
+func (r *Run) notePause(since time.Time) { r.start.Meter.Paused(time.Since(since)) }
 
 func (r *Run) noteMovement() {
 	if r.isFlushed.Load() {
@@ -228,6 +240,7 @@ func (r *Run) WriteSaved(ctx context.Context, w io.Writer) (err error) {
 	if !r.HasSaved() {
 		return nil
 	}
+	defer r.notePause(time.Now())
 	err = r.saver.cluster.Fetch(ctx, r.claim, r.start.Saved, w)
 	r.saver.mu.Lock()
 	defer r.saver.mu.Unlock()

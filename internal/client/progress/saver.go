@@ -277,6 +277,7 @@ func (s *Saver) hear(runs []*Run, errs []error) {
 		switch {
 		case err == nil:
 			r.noteMovement()
+			r.start.Meter.Stored(d.after)
 			if r.stored = d.serial; r.parting > 0 && r.stored >= r.parting && r.start.Part != nil {
 				r.start.Part()
 			}

@@ -29,7 +29,7 @@ var errNoGreeting = errors.New("no greeting")
 
 // hello is a greeting that commits the node to nothing.
 func (s *Session) hello() wire.Hello {
-	hello := wire.Hello{Operator: s.config.Operator, Version: wire.Version, Client: s.id, Losses: true}
+	hello := wire.Hello{Operator: s.config.Operator, Version: wire.Version, Client: s.id, Losses: true, Accounts: s.hasLoop.Load()}
 	if s.bound {
 		hello.ClusterVersion = s.version
 	}
@@ -41,6 +41,9 @@ func (s *Session) hello() wire.Hello {
 	}
 	return hello
 }
+
+// NoteLoop says that a worker loop accounts for the session's jobs.
+func (s *Session) NoteLoop() { s.hasLoop.Store(true) }
 
 // open dials addr and exchanges greetings, if the node answers within wait. A refusal comes with its Welcome.
 func (s *Session) open(ctx context.Context, addr string, hello *wire.Hello, wait time.Duration) (*connection, *wire.Welcome, error) {

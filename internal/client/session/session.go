@@ -42,6 +42,7 @@ var ErrClosed = errcode.New(errcode.Unavailable, "the client is closed")
 
 // Session is one client of one cluster. It is safe for concurrent use.
 type Session struct {
+	hasLoop atomic.Bool
 	// Kept has the large tuples that the client's jobs have read.
 	Kept kept.Cache
 

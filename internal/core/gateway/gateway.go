@@ -17,6 +17,7 @@ import (
 	"github.com/shardline/shardline/internal/core/gateway/campaign"
 	"github.com/shardline/shardline/internal/core/gateway/carry"
 	"github.com/shardline/shardline/internal/core/gateway/finish"
+	"github.com/shardline/shardline/internal/core/gateway/fleets"
 	"github.com/shardline/shardline/internal/core/gateway/inspect"
 	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/gateway/manage"
@@ -59,7 +60,8 @@ func New(e env.Env, links *link.Links, c kernel.Cluster, memoryBytes int64) *Gat
 	w.stock = stock.New(k)
 	w.reads = reads.New(k, w.prober)
 	w.put = put.New(k)
-	w.inspect = inspect.New(k, func(key kernel.QueryKey) bool { return w.take.HasPool(key) })
+	w.fleets = fleets.New(k)
+	w.inspect = inspect.New(k, func(key kernel.QueryKey) bool { return w.take.HasPool(key) }, w.fleets.Fleets)
 	w.take = take.New(k, w.prober, w.stock, w.inspect)
 	w.finish = finish.New(k, w.reads, w.stock)
 	w.query = query.New(k)
@@ -94,6 +96,7 @@ func (g *Gateway) Tick() {
 	w.take.KeepAttempts()
 	g.MoveClients()
 	w.carry.Tick()
+	w.fleets.Tick()
 	g.WatchForCutOff()
 }
 
@@ -101,7 +104,7 @@ func (g *Gateway) Tick() {
 func (g *Gateway) IsUndoing() bool { return g.wiring.take.IsUndoing() }
 
 // Fleets returns this gateway's share of each.
-func (g *Gateway) Fleets() []admin.Fleet { return g.wiring.inspect.Fleets() }
+func (g *Gateway) Fleets() []admin.Fleet { return g.wiring.fleets.Fleets() }
 
 // ListLedBags adds up the bags of the shards that this node leads, which takes no message to another. It calls done once.
 func (g *Gateway) ListLedBags(done func(admin.Bags)) { g.wiring.inspect.ListLedBags(done) }
@@ -121,6 +124,7 @@ type wiring struct {
 	campaign *campaign.Room
 	manage   *manage.Room
 	inspect  *inspect.Room
+	fleets   *fleets.Room
 	carry    *carry.Room
 }
 
@@ -167,9 +171,16 @@ func (w *wiring) IsAwaited(key kernel.QueryKey) bool {
 
 func (w *wiring) Connected(hello *wire.Hello) { w.inspect.Greet(hello) }
 
-func (w *wiring) Closed(c *kernel.Client) { w.inspect.SeeOff(c) }
+func (w *wiring) Closed(c *kernel.Client) {
+	w.fleets.SeeOff(c)
+	w.inspect.SeeOff(c)
+}
 
-func (w *wiring) HearSlotReport(c *kernel.Client, r *wire.Request) { w.inspect.HearSlotReport(c, r) }
+func (w *wiring) HearSlotReport(c *kernel.Client, r *wire.Request, answer func([]byte)) {
+	w.fleets.HearSlotReport(c, r, answer)
+}
+
+func (w *wiring) FinishedUnbilled(c *kernel.Client, space uint64) { w.fleets.NoteFinish(c, space) }
 
 func (w *wiring) ReadFor(claimed *kernel.Request) (*kernel.Request, *wire.Reply) {
 	return w.reads.ReadFor(claimed)

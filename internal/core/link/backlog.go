@@ -13,6 +13,9 @@ func (l *Links) StuckBytes() int { return l.stuckBytes }
 // IsStuck reports whether a shard does not answer.
 func (l *Links) IsStuck(shard uint32) bool { return l.stream(shard).isStuck }
 
+// AnyIsStuck reports whether some shard does not answer.
+func (l *Links) AnyIsStuck() bool { return l.stuckStreams > 0 }
+
 func (l *Links) account(s *stream, bytes, updateBytes int) {
 	s.bytes, s.updateBytes = s.bytes+bytes, s.updateBytes+updateBytes
 	if s.isStuck {
@@ -25,7 +28,11 @@ func (l *Links) account(s *stream, bytes, updateBytes int) {
 func (l *Links) setStuck(s *stream, stuck bool) {
 	if bytes, updateBytes := s.bytes, s.updateBytes; stuck != s.isStuck {
 		l.account(s, -bytes, -updateBytes)
-		s.isStuck = stuck
+		if s.isStuck = stuck; stuck {
+			l.stuckStreams++
+		} else {
+			l.stuckStreams--
+		}
 		l.account(s, bytes, updateBytes)
 	}
 }

@@ -39,7 +39,7 @@ type callers struct {
 	heldCalls   int
 	// backlog leaves out stuck streams, whose bytes are in stuckBytes.
 	backlog    atomic.Int64
-	stuckBytes int
+	stuckBytes, stuckStreams int
 	// stalledBytes is the part of stuckBytes that is in stalled calls.
 	stalledBytes int
 	// stalls counts the calls that wait for each.

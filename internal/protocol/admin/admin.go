@@ -144,6 +144,8 @@ type Bags struct {
 	// Fleets are there if they were asked for. FleetsAtLeast is set if a node did not give its share.
 	Fleets        []Fleet `json:"fleets,omitempty"`
 	FleetsAtLeast bool    `json:"fleets_at_least,omitempty"`
+	// Bills are those of the spaces that have had workers, from cluster version 6.
+	Bills []Bill `json:"bills,omitempty"`
 	// Missing are the shards that did not answer.
 	Missing []uint32 `json:"missing,omitempty"`
 	// Cut is set if some shard may have left bags out.

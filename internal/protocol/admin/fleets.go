@@ -1,5 +1,7 @@
 package admin
 
+import "github.com/shardline/shardline/internal/protocol/bill"
+
 // BagsQuery is the optional request of [ListBags].
 type BagsQuery struct {
 	// Fleets asks for those too, which takes a word with every gateway.
@@ -17,16 +19,36 @@ type Fleet struct {
 type SlotUse struct {
 	Workers int64   `json:"workers"`
 	Slots   float64 `json:"slots"`
-	// BusySlots is a mean over some seconds.
+	// BusySlots is a mean since each worker's report before.
 	BusySlots float64 `json:"busy_slots"`
-	// The rest count from when each node started. WastedMillis is the time of the runs that failed, were stopped, or died with their workers.
-	Joined       uint64 `json:"joined"`
-	Left         uint64 `json:"left"`
-	WastedMillis uint64 `json:"wasted_ms"`
+	// These count from when each node started.
+	Joined uint64 `json:"joined"`
+	Left   uint64 `json:"left"`
 }
 
 // Add adds another node's share.
 func (u *SlotUse) Add(other SlotUse) {
 	u.Workers, u.Slots, u.BusySlots = u.Workers+other.Workers, u.Slots+other.Slots, u.BusySlots+other.BusySlots
-	u.Joined, u.Left, u.WastedMillis = u.Joined+other.Joined, u.Left+other.Left, u.WastedMillis+other.WastedMillis
+	u.Joined, u.Left = u.Joined+other.Joined, u.Left+other.Left
+}
+
+// Bill is the paid time of one space's workers.
+type Bill struct {
+	Space uint64     `json:"space"`
+	Times bill.Times `json:"ms"`
+	// Partial says that jobs have also been finished by clients that report no time.
+	Partial bool `json:"partial,omitempty"`
+}
+
+// BillShard returns the shard that keeps a space's bill.
+func BillShard(space uint64, shards uint32) uint32 { return uint32(space % uint64(shards)) }
+
+// BillOf returns a space's bill, which is empty until it has had a worker. It reports false if that is not known.
+func (b *Bags) BillOf(space uint64) (_ Bill, isKnown bool) {
+	for _, found := range b.Bills {
+		if found.Space == space {
+			return found, true
+		}
+	}
+	return Bill{Space: space}, len(b.Missing) == 0
 }

@@ -42,6 +42,8 @@ type Hello struct {
 	Confirms bool `msg:"confirms,omitempty"`
 	// Losses asks for Reply.Lost. Nodes before release 0.6 ignore it.
 	Losses bool `msg:"losses,omitempty"`
+	// Accounts says that the client's SlotReports account for its jobs. Nodes before release 0.6 ignore it.
+	Accounts bool `msg:"accounts,omitempty"`
 }
 
 // Welcome answers Hello. With a Code, the node then closes the connection.

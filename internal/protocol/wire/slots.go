@@ -1,8 +1,11 @@
 package wire
 
+import "github.com/shardline/shardline/internal/protocol/bill"
+
 //go:generate go tool msgp -io=false -tests=false
 
 // SlotReport is the Body of an OpPing by which a worker loop says how its slots are used. The request's Space and Pattern are the loop's.
+// From release 0.6 on, the reply's Body is a bill.Advice.
 type SlotReport struct {
 	// Loop tells a connection's loops apart.
 	Loop uint32 `msg:"loop"`
@@ -12,8 +15,9 @@ type SlotReport struct {
 	IsFirst bool    `msg:"first,omitempty"`
 	// Busy is how many slots have run a job since the last report, in the mean.
 	Busy float64 `msg:"busy,omitempty"`
-	// WastedMillis is the time of the runs that have since ended without a result.
-	WastedMillis uint64 `msg:"wasted_ms,omitempty"`
-	// RunningMillis is the time of those that are under way, which is wasted if the worker dies.
-	RunningMillis uint64 `msg:"running_ms,omitempty"`
+
+	// The loops of release 0.5 send none of the rest. Speed is nil until enough further jobs have ended.
+	AgeMillis uint64        `msg:"age_ms,omitempty"`
+	Account   *bill.Account `msg:"account,omitempty"`
+	Speed     *bill.Speed   `msg:"speed,omitempty"`
 }

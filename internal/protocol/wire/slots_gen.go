@@ -3,6 +3,7 @@
 package wire
 
 import (
+	"github.com/shardline/shardline/internal/protocol/bill"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -10,8 +11,8 @@ import (
 func (z *SlotReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Slots == 0 {
 		zb0001Len--
@@ -29,13 +30,17 @@ func (z *SlotReport) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.WastedMillis == 0 {
+	if z.AgeMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.RunningMillis == 0 {
+	if z.Account == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Speed == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -66,14 +71,35 @@ func (z *SlotReport) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendFloat64(o, z.Busy)
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
-			// string "wasted_ms"
-			o = append(o, 0xa9, 0x77, 0x61, 0x73, 0x74, 0x65, 0x64, 0x5f, 0x6d, 0x73)
-			o = msgp.AppendUint64(o, z.WastedMillis)
+			// string "age_ms"
+			o = append(o, 0xa6, 0x61, 0x67, 0x65, 0x5f, 0x6d, 0x73)
+			o = msgp.AppendUint64(o, z.AgeMillis)
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
-			// string "running_ms"
-			o = append(o, 0xaa, 0x72, 0x75, 0x6e, 0x6e, 0x69, 0x6e, 0x67, 0x5f, 0x6d, 0x73)
-			o = msgp.AppendUint64(o, z.RunningMillis)
+			// string "account"
+			o = append(o, 0xa7, 0x61, 0x63, 0x63, 0x6f, 0x75, 0x6e, 0x74)
+			if z.Account == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Account.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Account")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "speed"
+			o = append(o, 0xa5, 0x73, 0x70, 0x65, 0x65, 0x64)
+			if z.Speed == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Speed.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Speed")
+					return
+				}
+			}
 		}
 	}
 	return
@@ -127,17 +153,45 @@ func (z *SlotReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Busy")
 				return
 			}
-		case "wasted_ms":
-			z.WastedMillis, bts, err = msgp.ReadUint64Bytes(bts)
+		case "age_ms":
+			z.AgeMillis, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "WastedMillis")
+				err = msgp.WrapError(err, "AgeMillis")
 				return
 			}
-		case "running_ms":
-			z.RunningMillis, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RunningMillis")
-				return
+		case "account":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Account = nil
+			} else {
+				if z.Account == nil {
+					z.Account = new(bill.Account)
+				}
+				bts, err = z.Account.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Account")
+					return
+				}
+			}
+		case "speed":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Speed = nil
+			} else {
+				if z.Speed == nil {
+					z.Speed = new(bill.Speed)
+				}
+				bts, err = z.Speed.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Speed")
+					return
+				}
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -153,6 +207,17 @@ func (z *SlotReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SlotReport) Msgsize() (s int) {
-	s = 1 + 5 + msgp.Uint32Size + 6 + msgp.Float64Size + 5 + msgp.BoolSize + 6 + msgp.BoolSize + 5 + msgp.Float64Size + 10 + msgp.Uint64Size + 11 + msgp.Uint64Size
+	s = 1 + 5 + msgp.Uint32Size + 6 + msgp.Float64Size + 5 + msgp.BoolSize + 6 + msgp.BoolSize + 5 + msgp.Float64Size + 7 + msgp.Uint64Size + 8
+	if z.Account == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Account.Msgsize()
+	}
+	s += 6
+	if z.Speed == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Speed.Msgsize()
+	}
 	return
 }

@@ -167,6 +167,7 @@ func (n *Node) Show(g *Grant, command string, body []byte, catalog Catalog) []by
 		return rewrite(body, func(all *admin.Bags) {
 			all.Bags = slices.DeleteFunc(all.Bags, func(b admin.Bag) bool { return hidden(b.Space) })
 			all.Fleets = slices.DeleteFunc(all.Fleets, func(f admin.Fleet) bool { return hidden(f.Space) })
+			all.Bills = slices.DeleteFunc(all.Bills, func(b admin.Bill) bool { return hidden(b.Space) })
 			all.Loads = slices.DeleteFunc(all.Loads, func(l admin.Load) bool { return hidden(l.Space) })
 			all.Blocked = slices.DeleteFunc(all.Blocked, func(b admin.Blocked) bool { return hidden(b.Space) })
 		})

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/bill"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/mismatch"
@@ -170,6 +171,12 @@ type fleet struct {
 	admin.SlotUse
 }
 
+type spaceBill struct {
+	Space string `json:"space"`
+	bill.Statement
+	Advice string `json:"advice,omitempty"`
+}
+
 type load struct {
 	admin.Load
 	Space  string `json:"space"`
@@ -204,11 +211,17 @@ func serveBags(x *exchange) error {
 	}
 	reply := struct {
 		admin.Bags
-		Named   []bag     `json:"bags"`
-		Blocked []blocked `json:"blocked"`
-		Loads   []load    `json:"loads"`
-		Fleets  []fleet   `json:"fleets,omitempty"`
-	}{found, []bag{}, []blocked{}, []load{}, nil}
+		Named   []bag       `json:"bags"`
+		Blocked []blocked   `json:"blocked"`
+		Loads   []load      `json:"loads"`
+		Fleets  []fleet     `json:"fleets,omitempty"`
+		Bills   []spaceBill `json:"bills,omitempty"`
+	}{found, []bag{}, []blocked{}, []load{}, nil, nil}
+	for _, b := range found.Bills {
+		if name, ok := names[b.Space]; ok {
+			reply.Bills = append(reply.Bills, spaceBill{name, b.Times.Statement(b.Partial), b.Times.SavesAdvice(name)})
+		}
+	}
 	for _, f := range found.Fleets {
 		if at, ok := locate(f.Space, f.Pattern); ok {
 			reply.Fleets = append(reply.Fleets, fleet{at, f.SlotUse})

@@ -30,6 +30,7 @@ type statusReport struct {
 	admin.Status
 	Bags    []bagReport      `json:"bags"`
 	Blocked []blockedReport  `json:"blocked"`
+	Spaces  []spaceReport    `json:"spaces"`
 	Loads   []loader.Pending `json:"unfinished_loads,omitempty"`
 	Paused  []pauseReport    `json:"paused,omitempty"`
 	at      time.Time
@@ -151,7 +152,7 @@ func readStatus(ctx context.Context, cmd *cobra.Command, flags *clientFlags, spa
 	brief, cancel := context.WithTimeout(ctx, bagsWait)
 	defer cancel()
 	var (
-		report             = &statusReport{at: time.Now(), Bags: []bagReport{}, Blocked: []blockedReport{}}
+		report             = &statusReport{at: time.Now(), Bags: []bagReport{}, Blocked: []blockedReport{}, Spaces: []spaceReport{}}
 		bags               admin.Bags
 		spaces, sized      []admin.Space
 		bagsErr, spacesErr error
@@ -186,6 +187,7 @@ func readStatus(ctx context.Context, cmd *cobra.Command, flags *clientFlags, spa
 		shown = slices.DeleteFunc(slices.Clone(spaces), func(other admin.Space) bool { return other.Name != flags.space })
 	}
 	report.addBags(bags, shown)
+	report.addBills(&bags, bagsErr == nil && report.ClusterVersion >= wire.Version6, shown)
 	for _, other := range sized {
 		if advice := other.QuotaAdvice(); advice != "" {
 			report.Advice = append(report.Advice, advice)

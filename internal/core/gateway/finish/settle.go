@@ -161,7 +161,7 @@ func (o *settle) dropHolds(lost []uint32) {
 		if !slices.Contains(lost, uint32(i)) {
 			holdings.NoteEnded(o.Client.Holder(), o.groups[i].Claims)
 			if o.groups[i].Ending == wire.EndFinish {
-				o.Client.NoteFinished()
+				o.Client.NoteFinished(o.Space)
 			}
 		}
 	}

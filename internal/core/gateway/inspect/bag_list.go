@@ -95,7 +95,7 @@ func sumBags(reports map[uint32]*admin.Bags, shards uint32) admin.Bags {
 			continue
 		}
 		total.Reservations, total.Outbox = total.Reservations+report.Reservations, total.Outbox+report.Outbox
-		total.Cut = total.Cut || report.Cut
+		total.Cut, total.Bills = total.Cut || report.Cut, append(total.Bills, report.Bills...)
 		total.Inserts, total.WakeUps = total.Inserts+report.Inserts, total.WakeUps+report.WakeUps
 		for _, bag := range report.Bags {
 			key := kernel.QueryKey{Space: bag.Space, Pattern: string(bag.Pattern)}
@@ -126,6 +126,16 @@ func sumBags(reports map[uint32]*admin.Bags, shards uint32) admin.Bags {
 	}
 	total.Bags, total.Blocked = appendSorted(total.Bags, bags), appendSorted(total.Blocked, blocked)
 	return total
+}
+
+func sumFleets(shares []admin.Fleet) []admin.Fleet {
+	sums := map[kernel.QueryKey]admin.Fleet{}
+	for _, share := range shares {
+		key := kernel.QueryKey{Space: share.Space, Pattern: string(share.Pattern)}
+		share.Add(sums[key].SlotUse)
+		sums[key] = share
+	}
+	return appendSorted(nil, sums)
 }
 
 func addCounts(sum, more map[uint8]uint64) map[uint8]uint64 {

@@ -3,6 +3,7 @@ package inspect
 
 import (
 	"github.com/shardline/shardline/internal/core/gateway/kernel"
+	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -11,18 +12,16 @@ type Room struct {
 	*kernel.Gateway
 	hasPool   func(kernel.QueryKey) bool
 	directory directory
-	fleets    fleets
-	// loops are those that have reported their slots, by connection.
-	loops    map[*kernel.Client][]reportedLoop
-	outlooks outlooks
-	surveys  map[uint64]*survey
+	fleets    func() []admin.Fleet
+	outlooks  outlooks
+	surveys   map[uint64]*survey
 }
 
-// New takes HasPool, which reports whether the gateway's takers of a query share their calls.
-func New(g *kernel.Gateway, hasPool func(kernel.QueryKey) bool) *Room {
+// New takes HasPool, which reports whether the gateway's takers of a query share their calls, and the source of its share of the fleets.
+func New(g *kernel.Gateway, hasPool func(kernel.QueryKey) bool, fleets func() []admin.Fleet) *Room {
 	return &Room{
 		Gateway: g, hasPool: hasPool, directory: directory{workers: map[uint64]*knownClient{}},
-		fleets: fleets{}, loops: map[*kernel.Client][]reportedLoop{}, surveys: map[uint64]*survey{},
+		fleets: fleets, surveys: map[uint64]*survey{},
 	}
 }
 
@@ -38,7 +37,4 @@ func (g *Room) OperationFor(op wire.Op) kernel.Operation {
 func (g *Room) Greet(hello *wire.Hello) { g.directory.enter(hello) }
 
 // SeeOff notes that a client has left.
-func (g *Room) SeeOff(c *kernel.Client) {
-	g.forgetLoops(c)
-	g.directory.leave(c.ID(), c.HasClaimed())
-}
+func (g *Room) SeeOff(c *kernel.Client) { g.directory.leave(c.ID(), c.HasClaimed()) }

@@ -167,7 +167,7 @@ func (g *Room) ReceiveMemo(from topology.NodeID, encoded []byte) {
 func (g *Room) look(q *question) findings {
 	found := findings{Workers: map[uint64]knownClient{}}
 	if q.Fleets {
-		found.Fleets = g.Fleets()
+		found.Fleets = g.fleets()
 	}
 	for _, id := range q.Clients {
 		if w := g.directory.workers[id]; w != nil {

@@ -41,6 +41,9 @@ func (r *Request) noteIfRetry(call *link.Call) {
 // WasSentAway reports whether a client that has closed did so because it was told to move.
 func (c *Client) WasSentAway() bool { return c.closedAt < c.mayLeaveUntil }
 
+// WasLost reports whether a connection has ended without its client being seen to close it.
+func (c *Client) WasLost() bool { return c.isLost }
+
 // Holder has the client's claims.
 func (c *Client) Holder() *leases.Holder { return &c.holder }
 

@@ -13,6 +13,9 @@ import (
 
 // Client is one connection.
 type Client struct {
+	// IsBilled is set once the client has shown that it accounts for the time of its jobs.
+	IsBilled bool
+
 	gateway *Gateway
 	conn    Conn
 	id      uint64
@@ -70,6 +73,7 @@ func (g *Gateway) Connect(conn Conn, hello *wire.Hello) (*Client, wire.Welcome) 
 	}
 	c := &Client{gateway: g, conn: conn, id: hello.Client, token: unique.Make(hello.Token), version: view.ClusterVersion, roamer: newRoamer(hello)}
 	c.place, c.hasClaimed, c.isOperator = g.clients.PushBack(c), len(hello.Claims) > 0, hello.Operator
+	c.IsBilled = hello.Accounts
 	c.resends, c.holder = hello.Resends, leases.NewHolder(c, hello)
 	g.rooms.Connected(hello)
 	g.Stats.Clients++
@@ -155,7 +159,11 @@ func (c *Client) HasClaimed() bool { return c.hasClaimed }
 func (c *Client) HasFinished() bool { return c.hasFinished }
 
 // NoteFinished is called when the client has finished a job.
-func (c *Client) NoteFinished() { c.hasFinished = true }
+func (c *Client) NoteFinished(space uint64) {
+	if c.hasFinished = true; !c.IsBilled {
+		c.gateway.rooms.FinishedUnbilled(c, space)
+	}
+}
 
 // Close drops the client's waiters. Its claims run out unless it reconnects.
 func (c *Client) Close() {

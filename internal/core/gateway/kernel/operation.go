@@ -242,7 +242,14 @@ type ping struct{ Request }
 
 func (o *ping) Start() {
 	if len(o.Body) > 0 {
-		o.Gateway.rooms.HearSlotReport(o.Client, o.Request.Request)
+		o.Gateway.rooms.HearSlotReport(o.Client, o.Request.Request, o.answer)
+	} else {
+		o.answer(nil)
 	}
-	o.Client.send(o.Request.Request, &wire.Reply{Stamp: o.Gateway.Links.Clock.Now()})
+}
+
+func (o *ping) answer(body []byte) {
+	if o.Client.IsOpen() {
+		o.Client.send(o.Request.Request, &wire.Reply{Stamp: o.Gateway.Links.Clock.Now(), Body: body})
+	}
 }

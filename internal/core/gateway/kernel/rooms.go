@@ -15,8 +15,10 @@ type Rooms interface {
 	IsAwaited(QueryKey) bool
 	Connected(*wire.Hello)
 	Closed(*Client)
-	// HearSlotReport takes a ping that says how busy a worker's slots are.
-	HearSlotReport(*Client, *wire.Request)
+	// HearSlotReport takes a ping that says how busy a worker's slots are, and calls answer once with the reply's body.
+	HearSlotReport(c *Client, r *wire.Request, answer func(body []byte))
+	// FinishedUnbilled is told of each finish by a client that is not billed.
+	FinishedUnbilled(c *Client, space uint64)
 	ClaimReader
 }
 

@@ -133,6 +133,8 @@ const (
 
 	KindSetPolicy Kind = 148
 
+	KindPostAccounts Kind = 156
+
 	KindCheckPieces Kind = 108
 	KindCheckValues Kind = 109
 
@@ -270,6 +272,8 @@ var kinds = [Kinds]struct {
 	KindFindStragglers: {empty: empty[FindStragglers], since: wire.Version6},
 
 	KindSetPolicy: {empty: empty[SetPolicy], since: wire.Version6},
+
+	KindPostAccounts: {empty: empty[PostAccounts], since: wire.Version6},
 
 	KindBeginPut:    {empty: empty[BeginPut], since: wire.Version4, cost: costOfWrite, grows: ByPieces, size: sizeOfPut},
 	KindPutPiece:    {empty: empty[PutPiece], since: wire.Version4, cost: sized(Cost{Class: Bulk}), grows: ByPieces, size: sizeOfPiece},

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/bills"
 	"github.com/shardline/shardline/internal/core/shard/leader/caps"
 	"github.com/shardline/shardline/internal/core/shard/leader/delays"
 	"github.com/shardline/shardline/internal/core/shard/leader/groups"
@@ -64,6 +65,7 @@ func (l *leader) wire(number uint64) {
 // connect gives each feature what it needs of the others.
 func (l *leader) connect(number uint64) {
 	h, term := l.host, &l.term
+	l.bills = bills.New(term)
 	l.caps = caps.New(term, &h.caps, caps.Needs{
 		AnnounceEpoch: l.wide.AnnounceEpoch,
 		DecideCap:     func(bag admin.BagRecord, done func(error)) { h.DecideCap(bag, done) },
@@ -140,6 +142,7 @@ func (l *leader) connect(number uint64) {
 
 // installFeatures adds the features' commands to the table of handlers.
 func installFeatures() {
+	install(bills.Handlers, func(l *leader) *bills.Leader { return &l.bills })
 	install(caps.Handlers, func(l *leader) *caps.Leader { return &l.caps })
 	install(delays.Handlers, func(l *leader) *delays.Leader { return &l.delays })
 	install(groups.Handlers, func(l *leader) *groups.Leader { return &l.groups })

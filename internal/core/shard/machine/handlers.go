@@ -76,6 +76,8 @@ func init() {
 		command.KindBarClaims: answered(func(m m, c *command.BarClaims, d *command.Decision) command.Outcome { return m.Caps.BarClaims(c, d) }),
 		command.KindTrim:      plain(func(m m, c *command.Trim) { m.Caps.Trim(c) }),
 
+		command.KindPostAccounts: plain(func(m m, c *command.PostAccounts) { m.Bills.Post(c) }),
+
 		command.KindNoteStage: answered(m.noteStage),
 
 		command.KindMarkTaken:   plain(func(m m, c *command.MarkTaken) { m.Groups.MarkTaken(c) }),

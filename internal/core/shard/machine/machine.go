@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/machine/base"
+	"github.com/shardline/shardline/internal/core/shard/machine/bills"
 	"github.com/shardline/shardline/internal/core/shard/machine/caps"
 	"github.com/shardline/shardline/internal/core/shard/machine/delays"
 	"github.com/shardline/shardline/internal/core/shard/machine/groups"
@@ -61,6 +62,7 @@ type Machine struct {
 	Views *scanview.Set
 
 	// These are the features, each of which owns its state. Their owner may read them, but only commands change them.
+	Bills        bills.State
 	Caps         caps.State
 	Delays       delays.State
 	Groups       groups.State

@@ -9,6 +9,7 @@ import (
 
 // wire connects each feature to the kernel, and to the other features that it needs. No feature imports another.
 func (m *Machine) wire() {
+	m.Bills.Wire(&m.Common)
 	m.Caps.Wire(&m.Common, kernel{m}, &m.Spans, &m.Tallies)
 	m.Delays.Wire(&m.Common, kernel{m}, &m.Returned)
 	m.Groups.Wire(&m.Common, kernel{m}, &m.Delays, &m.Outboxes)

@@ -65,10 +65,10 @@ export function lineChart(title, lines, { format = rate, fromZero = true } = {})
 }
 
 // parts are [class, amount].
-export function progressBar(parts) {
+export function progressBar(parts, label = "Progress") {
   const total = parts.reduce((sum, [, amount]) => sum + amount, 0);
   let x = 0;
-  return box("progress", "Progress", parts.map(([kind, amount]) => {
+  return box("progress", label, parts.map(([kind, amount]) => {
     const width = (100 * amount) / total;
     x += width;
     return svg("rect", { class: kind, x: x - width, width, height: 100 });

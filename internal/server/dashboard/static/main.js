@@ -2,6 +2,7 @@
 
 import { forgetToken, get, hasToken, setToken } from "./api.js";
 import { showBags, takesWrongTypes } from "./bags.js";
+import { showBills } from "./bills.js";
 import { lostMajority, showCluster } from "./cluster.js";
 import { byId, html, notice, show, showOptions } from "./dom.js";
 import { followFleets, showFleets, withLengths } from "./fleets.js";
@@ -120,6 +121,7 @@ function showTuples() {
   const mismatches = blocked.filter(takesWrongTypes).slice(0, NOTICES_OF_A_KIND);
   const loads = tuples.loads.filter(chosen);
   showBags({ bags: tuples.bags.filter(chosen), blocked, loads, fleets: tuples.fleets, whole: tuples.whole, space: byId("space").value });
+  showBills(tuples.bills?.filter(chosen) ?? []);
   showFleets(tuples.fleets?.filter(chosen) ?? []);
   showScores(tuples.scores.filter((row) => row.isShown && chosen(row)), tuples.bags.filter(chosen));
   show(byId("notices"),

@@ -48,6 +48,8 @@ type trial struct {
 
 	// ends has the end of each step of a whole campaign.
 	ends []ending
+	// reported is the cluster's own bill for it.
+	reported bench.Report
 
 	mu      sync.Mutex
 	account *account
@@ -165,6 +167,12 @@ func (t *trial) run(ctx context.Context) (bench.Report, error) {
 		close(workDone)
 		collectors.Wait()
 		done, err = t.audit.Verify(ctx, t.client, t.loaded)
+	}
+	if t.isWhole() && err == nil {
+		var unknown error
+		if t.reported, unknown = reportedBill(ctx, t.client, t.owner.Space); unknown != nil {
+			t.logf("the cluster's own bill is unknown: %v", unknown)
+		}
 	}
 	err = cmp.Or(err, t.account.settle(t.audit.HasUnconfirmedResults))
 	if counted := t.account.runs[stored]; err == nil && counted != done {

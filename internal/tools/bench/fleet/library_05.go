@@ -7,6 +7,7 @@ import (
 	"errors"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/tools/bench"
 )
 
 // This stands in for library.go in release 0.5, whose jobs start again from nothing, and have no second copies.
@@ -18,3 +19,5 @@ func saveAndWait(context.Context, []byte) error { return errors.ErrUnsupported }
 func saved(context.Context) ([]byte, error)     { return nil, errors.ErrUnsupported }
 func noticeOf(context.Context) <-chan struct{}  { return nil }
 func secondCopies() []shardline.Option          { return nil }
+
+func reportedBill(context.Context, *shardline.Client, string) (bench.Report, error) { return nil, nil }

@@ -149,6 +149,9 @@ func (t *trial) report() bench.Report {
 	if t.isWhole() {
 		maps.Copy(r, a.bill(t.ends, t.Steps, t.Duration))
 		r["lost_s_per_slot"], r["parked_jobs"] = round((r["paid_s"].(float64)-r["useful_s"].(float64))/float64(t.Slots)), t.parked
+		if maps.Copy(r, t.reported); t.reported != nil {
+			r["reported_gap_points"] = round(r["reported_lost_percent"].(float64) - r["lost_percent"].(float64))
+		}
 	}
 	if t.saves() {
 		r["saves"], r["resumed_runs"], r["failed_restores"] = a.saves, a.resumes, t.failedRestores
@@ -194,10 +197,11 @@ func Print(w io.Writer, r bench.Report) error {
 		printTable("sites", "site rtt_ms "+parts+" cut_runs_discarded_percent busy_after_cut_s")
 		printTable("workers", "kind "+parts)
 	}
-	if causes, ok := r["lost_by_cause"].(map[string]float64); ok {
-		delete(rest, "lost_by_cause")
+	for _, whose := range []string{"", "reported_"} {
+		causes, _ := r[whose+"lost_by_cause"].(map[string]float64)
+		delete(rest, whose+"lost_by_cause")
 		for cause, share := range causes {
-			rest["lost_to_"+cause+"_percent"] = share
+			rest[whose+"lost_to_"+cause+"_percent"] = share
 		}
 	}
 	if err := table.Flush(); err != nil {

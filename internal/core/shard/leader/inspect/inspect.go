@@ -211,6 +211,7 @@ func (l *Leader) report(x *inspection) {
 		delivered, posted := l.Machine.Outboxes.Positions(shard)
 		report.Outbox += posted - delivered
 	}
+	report.Bills = l.Machine.Bills.All(l.Links.Clock.Now())
 	body, _ := json.Marshal(report) // plain data
 	shown := &command.Shown{Activity: l.inspectActivity(report.Bags)}
 	for _, caller := range x.callers {

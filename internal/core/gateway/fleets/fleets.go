@@ -1,0 +1,216 @@
+// Package fleets hears the reports of worker loops. It keeps running sums of their slots, so that showing those
+// costs the same for any number of workers, and posts their accounts to the shards that keep the bills (posts.go).
+package fleets
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/bill"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// The slots of patterns beyond these bounds are not shown, though their time is billed. Further loops of one client are not heard.
+const mostFleets, fleetPatternBytes, mostLoopsOfClient = 256, 512, 256
+
+// A loop's time since its last report must be guessed when it dies. So it reports after a hundredth of its age, within
+// shortestPeriod and usualPeriod. But each loop of a node adds loopPeriod to the shortest, up to longestPeriod, which bounds their cost.
+const (
+	periodsInAge                               = 100
+	shortestPeriod, usualPeriod, longestPeriod = 250 * time.Millisecond, 10 * time.Second, time.Minute
+	loopPeriod                                 = 2 * time.Millisecond
+)
+
+// patienceFor returns how long a loop may be silent before it is taken to do no work.
+func patienceFor(period time.Duration) time.Duration { return period + 20*time.Second }
+
+// Room has what one gateway knows of its workers.
+type Room struct {
+	*kernel.Gateway
+	uses map[kernel.QueryKey]*admin.SlotUse
+	// loops are by connection, and number loopCount.
+	loops     map[*kernel.Client][]*loop
+	loopCount int
+	outboxes  map[uint64]*outbox
+	// trouble is all the time in which some shard has not answered, up to tickedAt.
+	trouble, tickedAt time.Duration
+}
+
+// New returns a room that has heard no report.
+func New(g *kernel.Gateway) *Room {
+	return &Room{Gateway: g, uses: map[kernel.QueryKey]*admin.SlotUse{}, loops: map[*kernel.Client][]*loop{}, outboxes: map[uint64]*outbox{}}
+}
+
+// loop is a loop's last report.
+type loop struct {
+	wire.SlotReport
+	space uint64
+	// use is the sums that include it. It is nil if its pattern is not shown.
+	use             *admin.SlotUse
+	heardAt, period time.Duration
+	// trouble is the room's at heardAt.
+	trouble time.Duration
+	// revisions counts the accounts that the gateway has made for it since.
+	revisions uint64
+	isPresent bool
+}
+
+func (l *loop) add(change admin.SlotUse) {
+	if l.use != nil {
+		l.use.Add(change)
+	}
+}
+
+// enter adds a loop to its sums, and leave takes it out.
+func (g *Room) enter(c *kernel.Client, l *loop) {
+	l.add(admin.SlotUse{Workers: 1, Slots: l.Slots, BusySlots: l.Busy})
+	l.isPresent, g.loops[c], g.loopCount = true, append(g.loops[c], l), g.loopCount+1
+}
+
+func (g *Room) leave(l *loop) {
+	l.add(admin.SlotUse{Workers: -1, Slots: -l.Slots, BusySlots: -l.Busy})
+	l.isPresent, g.loopCount = false, g.loopCount-1
+}
+
+// useOf returns nil for a pattern that is not shown.
+func (g *Room) useOf(space uint64, pattern []byte) *admin.SlotUse {
+	key := kernel.QueryKey{Space: space, Pattern: string(pattern[:min(len(pattern), fleetPatternBytes+1)])}
+	if g.uses[key] != nil || len(pattern) > fleetPatternBytes {
+		return g.uses[key]
+	}
+	if len(g.uses) == mostFleets {
+		maps.DeleteFunc(g.uses, func(_ kernel.QueryKey, use *admin.SlotUse) bool { return use.Workers == 0 })
+	}
+	if _, err := tuple.ParsePattern(pattern); err == nil && len(g.uses) < mostFleets {
+		g.uses[key] = new(admin.SlotUse)
+	}
+	return g.uses[key]
+}
+
+// HearSlotReport replaces a loop's last report, and calls answer once with the reply's body. A loop's last report is answered when the bill has it.
+func (g *Room) HearSlotReport(c *kernel.Client, r *wire.Request, answer func(body []byte)) {
+	l := &loop{space: r.Space, heardAt: g.Env.Now(), trouble: g.trouble}
+	err := wire.Decode(r.Body, &l.SlotReport)
+	if err != nil || !(0 <= l.Busy && l.Busy <= l.Slots && l.Slots <= math.MaxUint32) || l.Account != nil && !l.Account.IsPlausible() {
+		answer(nil)
+		return
+	}
+	const steps = 1024 // Sums of such fractions are exact.
+	l.Slots, l.Busy = math.Round(l.Slots*steps)/steps, math.Round(l.Busy*steps)/steps
+	l.period, l.use = g.periodOf(l), g.useOf(r.Space, r.Pattern)
+	advice := bill.Advice{PeriodMillis: uint64(l.period.Milliseconds())}
+	if i := slices.IndexFunc(g.loops[c], func(known *loop) bool { return known.Loop == l.Loop }); i >= 0 {
+		advice.TroubleMillis = uint64((g.trouble - g.loops[c][i].trouble).Milliseconds())
+		g.leave(g.loops[c][i])
+		g.loops[c] = slices.Delete(g.loops[c], i, i+1)
+	} else if len(g.loops[c]) == mostLoopsOfClient {
+		answer(nil)
+		return
+	}
+	if l.IsFirst {
+		l.add(admin.SlotUse{Joined: 1})
+	}
+	c.IsBilled = c.IsBilled || l.Account != nil
+	if l.IsLast {
+		l.add(admin.SlotUse{Left: 1})
+		g.closeAccount(l, 0).whenPosted(func() { answer(nil) })
+		return
+	}
+	g.enter(c, l)
+	g.Later(patienceFor(l.period), func() { g.freeze(l) })
+	if box := g.outboxFor(l); box != nil {
+		fleet := xxhash.Sum64(r.Pattern)
+		box.add(command.PostedAccount{Account: *l.Account})
+		box.addSpeed(fleet, l)
+		advice.IsBusy, advice.UsualMicros = box.isBusy, box.usual[fleet]
+	}
+	answer(wire.Append(nil, &advice))
+}
+
+func (g *Room) periodOf(l *loop) time.Duration {
+	if l.Account == nil { // Release 0.5 keeps a pace of its own.
+		return longestPeriod
+	}
+	byAge := time.Duration(min(l.AgeMillis/periodsInAge, uint64(usualPeriod.Milliseconds()))) * time.Millisecond
+	return min(max(byAge, shortestPeriod, time.Duration(g.loopCount)*loopPeriod), longestPeriod)
+}
+
+// freeze takes a loop that is connected but silent for lost, with its runs. If it thaws, its next account puts that right.
+func (g *Room) freeze(l *loop) {
+	if l.isPresent {
+		l.add(admin.SlotUse{BusySlots: -l.Busy})
+		l.Busy = 0
+		g.closeAccount(l, g.Env.Now()-l.heardAt)
+		g.Later(usualPeriod, func() { g.freeze(l) })
+	}
+}
+
+// silenceLimit is about how long after a machine's last word its connection is found lost.
+const silenceLimit = 10 * time.Second
+
+// SeeOff takes a closed connection's loops for dead, unless it was told to move. If they live, they report to another node.
+func (g *Room) SeeOff(c *kernel.Client) {
+	diedAt := g.Env.Now()
+	if c.WasLost() {
+		diedAt -= silenceLimit
+	}
+	for _, l := range g.loops[c] {
+		if g.leave(l); !c.WasSentAway() {
+			l.add(admin.SlotUse{Left: 1})
+			g.closeAccount(l, max(diedAt-l.heardAt, 0))
+		}
+	}
+	delete(g.loops, c)
+}
+
+// closeAccount posts the account of a loop that has lasted for a while after its last report, and whose open time is lost. It returns the outbox, or nil.
+func (g *Room) closeAccount(l *loop, lasted time.Duration) *outbox {
+	box := g.outboxFor(l)
+	if box == nil {
+		return nil
+	}
+	l.revisions++
+	closed := command.PostedAccount{Account: *l.Account, Revision: l.revisions}
+	t := &closed.Times
+	// Until its next report was due, the loop probably went on as it had. After that it did nothing.
+	expected, late := l.Slots*float64(min(lasted, l.period).Milliseconds()), l.Slots*float64(max(lasted-l.period, 0).Milliseconds())
+	if paid := float64(t.Paid()); paid < expected { // It is too young to have shown that.
+		late += expected
+	} else if paid > 0 {
+		for part := range t {
+			t[part] += int64(expected * float64(t[part]) / paid)
+		}
+	}
+	t[bill.Machines], t[bill.Open] = t[bill.Machines]+t[bill.Open]+int64(late), 0
+	box.add(closed)
+	box.hurry()
+	return box
+}
+
+// Fleets returns this gateway's share of each.
+func (g *Room) Fleets() (fleets []admin.Fleet) {
+	for _, key := range slices.SortedFunc(maps.Keys(g.uses), func(a, b kernel.QueryKey) int {
+		return cmp.Or(cmp.Compare(a.Space, b.Space), cmp.Compare(a.Pattern, b.Pattern))
+	}) {
+		fleets = append(fleets, admin.Fleet{Space: key.Space, Pattern: []byte(key.Pattern), SlotUse: *g.uses[key]})
+	}
+	return fleets
+}
+
+// Tick measures the time in which shards do not answer.
+func (g *Room) Tick() {
+	now := g.Env.Now()
+	if g.Links.AnyIsStuck() {
+		g.trouble += now - g.tickedAt
+	}
+	g.tickedAt = now
+}

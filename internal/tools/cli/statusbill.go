@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/bill"
+)
+
+// spaceReport has no Bill if that is not known.
+type spaceReport struct {
+	Name string          `json:"name"`
+	Bill *bill.Statement `json:"bill,omitempty"`
+}
+
+func (r *statusReport) addBills(bags *admin.Bags, areKept bool, spaces []admin.Space) {
+	for _, space := range spaces {
+		row := spaceReport{Name: space.Name}
+		if found, isKnown := bags.BillOf(space.ID); isKnown && areKept {
+			row.Bill = new(found.Times.Statement(found.Partial))
+			if advice := found.Times.SavesAdvice(space.Name); advice != "" {
+				r.Advice = append(r.Advice, advice)
+			}
+		}
+		r.Spaces = append(r.Spaces, row)
+	}
+}
+
+// billsText returns a section on the spaces that have had worker loops, if there are any.
+func billsText(spaces []spaceReport) (sections []string) {
+	spaces = slices.DeleteFunc(slices.Clone(spaces), func(s spaceReport) bool { return s.Bill == nil || s.Bill.PaidSeconds == 0 })
+	slices.SortStableFunc(spaces, func(a, b spaceReport) int { return cmp.Compare(b.Bill.PaidSeconds, a.Bill.PaidSeconds) })
+	var rows []string
+	var note string
+	for _, s := range spaces {
+		paid := slotTimeText(s.Bill.PaidSeconds)
+		if s.Bill.Partial {
+			paid += " or more"
+			note = "\nOnly worker loops of release 0.6 or later are billed. Others have finished jobs too, as over HTTP or with Python's jobs."
+		}
+		inProgress := 100 * s.Bill.InProgressSeconds / s.Bill.PaidSeconds
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%.1f%%\t%.1f%%\t%s", s.Name, paid, inProgress, s.Bill.LostPercent, causesText(s.Bill)))
+	}
+	if rows == nil {
+		return nil
+	}
+	return []string{table("SPACE\tPAID\tIN PROGRESS\tLOST\tLOST TO", rows) + note}
+}
+
+// causesText lists the causes that show in one decimal, largest first.
+func causesText(b *bill.Statement) string {
+	causes := slices.DeleteFunc(slices.Clone(bill.Causes[:]), func(c bill.Cause) bool { return b.LostByCause[c.Name] < 0.05 })
+	slices.SortStableFunc(causes, func(x, y bill.Cause) int { return cmp.Compare(b.LostByCause[y.Name], b.LostByCause[x.Name]) })
+	var parts []string
+	for _, cause := range causes {
+		parts = append(parts, fmt.Sprintf("%s %.1f%%", cause.Title, b.LostByCause[cause.Name]))
+	}
+	return cmp.Or(strings.Join(parts, ", "), "-")
+}
+
+func slotTimeText(seconds float64) string {
+	if seconds < 3600 {
+		return fmt.Sprintf("%.0f slot-seconds", seconds)
+	}
+	return fmt.Sprintf("%.1f slot-hours", seconds/3600)
+}
