@@ -6,30 +6,95 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/bill"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-func TestAFrozenWorkersTimeIsLostOnce(t *testing.T) {
+// oldLoop has had four slots for 1,000 s, so its next report is due in 10 s.
+func oldLoop(serial uint64) wire.SlotReport {
+	times := bill.Times{bill.Finished: 3_000_000, bill.Open: 1_000_000}
+	return wire.SlotReport{Slots: 4, Busy: 4, AgeMillis: 1_000_000, Account: &bill.Account{ID: 7, Serial: serial, Times: times}}
+}
+
+func (w *worker) reportSlots(report wire.SlotReport) {
+	w.send(wire.Request{Op: wire.OpPing, Pattern: encode(tuple.Int), Body: wire.Append(nil, &report)})
+}
+
+// lastPosted answers all posts, and returns the last account in them.
+func (r *rig) lastPosted() (last command.PostedAccount) {
+	for r.endTurn(); len(r.calls) > 0; r.endTurn() {
+		post, call := expectCall[*command.PostAccounts](r)
+		last = post.Accounts[len(post.Accounts)-1]
+		call.answer(status(command.Done))
+	}
+	return last
+}
+
+func TestALoopThatIsGoneLosesItsOpenTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		after time.Duration
+		end   func(*worker)
+		want  bill.Times
+	}{
+		"it is killed": {5 * time.Second, func(w *worker) { w.client.Close() }, bill.Times{bill.Finished: 3_015_000, bill.Machines: 1_005_000}},
+		"it vanishes":  {15 * time.Second, func(w *worker) { w.client.Lose() }, bill.Times{bill.Finished: 3_015_000, bill.Machines: 1_005_000}},
+		"it is frozen": {45 * time.Second, func(*worker) {}, bill.Times{bill.Finished: 3_030_000, bill.Machines: 1_130_000}},
+		"it moves":     {5 * time.Second, func(w *worker) { w.client.ExpectMove(); w.client.Close() }, oldLoop(1).Account.Times},
+	} {
+		r := newRig(t, wire.LatestVersion)
+		w := r.connect(1)
+		w.reportSlots(oldLoop(1))
+		r.pass(c.after)
+		c.end(w)
+		got := r.lastPosted().Times
+		require.InDeltaSlice(t, c.want[:], got[:], 500, name)
+		require.Zero(t, r.gateway.Fleets()[0].BusySlots, name)
+	}
+}
+
+func TestALoopsLastReportIsAnsweredOnceTheBillHasIt(t *testing.T) {
 	r := newRig(t, wire.LatestVersion)
-	w := r.connect(1)
-	report := func(report wire.SlotReport) {
-		w.send(wire.Request{Op: wire.OpPing, Pattern: encode(tuple.Int), Body: wire.Append(nil, &report)})
-		w.expectReply()
-	}
-	for range 3 {
-		report(wire.SlotReport{Slots: 4, Busy: 4, RunningMillis: 4 * 10_000})
-		r.pass(70 * time.Second)
-	}
-	require.EqualValues(t, 4, r.gateway.Fleets()[0].BusySlots)
-	require.Zero(t, r.gateway.Fleets()[0].WastedMillis)
+	w, last := r.connect(1), oldLoop(2)
+	last.IsLast = true
+	w.reportSlots(last)
+	r.endTurn()
+	w.expectNoReply()
+	require.EqualValues(t, 2, r.lastPosted().Serial)
+	w.expectReply()
+}
 
-	r.pass(30 * time.Second)
-	frozen := r.gateway.Fleets()[0]
-	require.Equal(t, []float64{4, 0}, []float64{frozen.Slots, frozen.BusySlots})
-	require.InEpsilon(t, 4*90_000, frozen.WastedMillis, 0.01)
+func TestManyLoopsReportRarelyAndSharePosts(t *testing.T) {
+	r := newRig(t, wire.LatestVersion)
+	var periods []uint64
+	for id := range uint64(1000) {
+		w := r.connect(1 + id)
+		w.reportSlots(wire.SlotReport{Slots: 1, Account: &bill.Account{ID: 1 + id, Serial: 1}})
+		var advice bill.Advice
+		require.NoError(t, wire.Decode(w.expectReply().Body, &advice))
+		periods = append(periods, advice.PeriodMillis)
+	}
+	require.Equal(t, []uint64{250, 1998}, []uint64{periods[0], periods[999]})
+	r.expectNoCall()
+	r.pass(1100 * time.Millisecond)
+	require.Len(t, r.calls, 1)
+	require.EqualValues(t, 1000, r.lastPosted().ID)
+}
 
-	report(wire.SlotReport{Slots: 4, Busy: 4, WastedMillis: 4 * 111_000})
-	require.EqualValues(t, 4, r.gateway.Fleets()[0].BusySlots)
-	require.InEpsilon(t, 4*91_000, r.gateway.Fleets()[0].WastedMillis, 0.01)
+func TestNothingIsPostedThatTheBillCannotTake(t *testing.T) {
+	negative := oldLoop(1)
+	negative.Account.Times[bill.Idle] = -1
+	for version, reports := range map[uint32][]wire.SlotReport{wire.Version5: {oldLoop(1)}, wire.LatestVersion: {negative, {Slots: 4, Busy: 4}}} {
+		r := newRig(t, version)
+		w := r.connect(1)
+		for _, report := range reports {
+			w.reportSlots(report)
+			w.expectReply()
+		}
+		require.EqualValues(t, 4, r.gateway.Fleets()[0].BusySlots)
+		w.client.Close()
+		r.pass(2 * time.Second)
+		r.expectNoCall()
+	}
 }

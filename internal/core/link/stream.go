@@ -38,7 +38,7 @@ type callers struct {
 	nodeWindows map[topology.NodeID]*window
 	heldCalls   int
 	// backlog leaves out stuck streams, whose bytes are in stuckBytes.
-	backlog    atomic.Int64
+	backlog                  atomic.Int64
 	stuckBytes, stuckStreams int
 	// stalledBytes is the part of stuckBytes that is in stalled calls.
 	stalledBytes int

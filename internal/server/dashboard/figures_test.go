@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/bill"
 	"github.com/shardline/shardline/internal/server/dashboard"
 	"github.com/shardline/shardline/internal/tools/localcluster"
 	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
@@ -76,15 +76,16 @@ func TestFailedAndCancelledJobsKeepTheirWarnings(t *testing.T) {
 // requireWaste waits until the workers have reported at least this much.
 func requireWaste(t *testing.T, cluster *localcluster.Cluster, least time.Duration) {
 	require.EventuallyWithT(t, func(c *assert.CollectT) {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+cluster.Addrs()[0]+"/v1/bags?fleets=true", nil)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+cluster.Addrs()[0]+"/v1/bags", nil)
 		require.NoError(c, err)
 		reply, err := http.DefaultClient.Do(request)
 		require.NoError(c, err)
 		defer reply.Body.Close()
-		var bags struct{ Fleets []admin.SlotUse }
+		var bags struct{ Bills []bill.Statement }
 		require.NoError(c, json.NewDecoder(reply.Body).Decode(&bags))
-		require.Len(c, bags.Fleets, 1)
-		require.GreaterOrEqual(c, time.Duration(bags.Fleets[0].WastedMillis)*time.Millisecond, least)
+		require.Len(c, bags.Bills, 1)
+		b := bags.Bills[0]
+		require.GreaterOrEqual(c, b.PaidSeconds*(b.LostByCause["failures"]+b.LostByCause["machines"])/100, least.Seconds())
 	}, maxWait, 100*time.Millisecond)
 }
 
@@ -140,10 +141,10 @@ func TestEveryRunWithoutAResultIsLostTime(t *testing.T) {
 		doomed.Args = append(doomed.Args, "--", "sh", "-c", "sleep 600")
 		require.NoError(t, doomed.Start())
 		requireWaste(t, cluster, 0)
-		time.Sleep(35 * time.Second)
+		time.Sleep(5 * time.Second)
 		require.NoError(t, doomed.Process.Kill())
 		_ = doomed.Wait() // it was killed
-		return 13 * time.Second
+		return 4 * time.Second
 	})
 }
 
@@ -159,16 +160,15 @@ func TestAFleetsFiguresCoverWhatThePageHasSeen(t *testing.T) {
 	p := withoutCluster(t)
 	// A fleet is its figures at each time, or false while the nodes do not know it. The page refreshes every 2 s for 20 s.
 	for name, c := range map[string]struct{ fleet, want string }{
-		"the first workers come": {`t > 4 && {joined: 2}`, "Lost time0%Came2"},
-		"all nodes restart":      {`t < 10 ? {wasted_ms: 2000 * t} : t > 14 && {}`, "Lost time29%"},
-		"a long try ends soon":   {`({median_ms: 50000, wasted_ms: t < 20 ? 0 : 50000})`, "Lost time25%"},
+		"the first workers come": {`t > 4 && {joined: 2}`, "Came2"},
+		"all nodes restart":      {`t < 10 ? {left: t} : t > 14 && {}`, "Went8"},
 	} {
 		require.Contains(t, evaluate[string](p, `(async () => {
 			const { followFleets, showFleets } = await import("/dashboard/fleets.js");
 			let fleets;
 			for (let t = 0; t <= 20; t += 2) {
 				const now = `+c.fleet+`;
-				const row = { space: "default", text: "(?)", workers: 2, slots: 4, busy_slots: 4, joined: 0, left: 0, wasted_ms: 0, ...now };
+				const row = { space: "default", text: "(?)", workers: 2, slots: 4, busy_slots: 4, joined: 0, left: 0, ...now };
 				fleets = followFleets(now ? [row] : [], fleets, { time: t, whole: true });
 			}
 			showFleets(fleets);

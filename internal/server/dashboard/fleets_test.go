@@ -30,12 +30,12 @@ func TestWorkersAtEveryNodeAreCountedUntilTheyEndOrDie(t *testing.T) {
 		go func() { _ = worker.Work(working, anyJob, nil, shardline.WithSlots(10)) }() // it gets no job
 	}
 	p.showsText(".fleet dl", "Workers 4 Busy slots 3 Idle slots 31")
-	p.shows(".fleet .plots", "Slots ?busy ?idle .* Lost time.* Workers ?present")
+	p.shows(".fleet .plots", "Slots ?busy ?idle .* Workers ?present")
 	stop()
 	p.showsText(".fleet dl", "Workers 1 Busy slots 3 Idle slots 1")
 	require.NoError(t, doomed.Process.Kill())
 	_ = doomed.Wait() // it was killed
-	p.shows(".fleet dl", `Workers 0 Busy slots 0 Idle slots 0 Lost time \d+% Came 4 Went 4`)
+	p.shows(".fleet dl", `Workers 0 Busy slots 0 Idle slots 0 Came 4 Went 4`)
 }
 
 func TestBestScoresArePlotted(t *testing.T) {

@@ -27,7 +27,7 @@ const surveyTimeout = 300 * time.Millisecond
 type activities map[kernel.QueryKey]*command.Activity
 
 // add takes a shard's report, which may be nil.
-func (all activities) add(report *command.Shown) {
+func (all activities) add(report *command.Shown, runTimes []command.RunTimes) {
 	for i := 0; report != nil && i < len(report.Activity); i++ {
 		part := &report.Activity[i]
 		key := kernel.QueryKey{Space: part.Space, Pattern: string(part.Pattern)}
@@ -39,6 +39,12 @@ func (all activities) add(report *command.Shown) {
 		sum.Detached, sum.Partial = sum.Detached+part.Detached, sum.Partial || part.Partial
 		sum.Lengths.Merge(part.Lengths)
 		sum.Ages.Merge(part.Ages)
+		if i < len(runTimes) {
+			sum.Running.Merge(runTimes[i].Running)
+			sum.Resumable.Merge(runTimes[i].Resumable)
+		} else { // No job has a save while release 0.5 leads a shard.
+			sum.Running.Merge(part.Ages)
+		}
 	}
 }
 

@@ -49,7 +49,7 @@ func TestOnlyJobsFarLongerThanTheRestAreOverdue(t *testing.T) {
 		shard.Lengths.Add(command.BucketOf(c.length), c.finished)
 		shard.Ages.Add(command.BucketOf(c.age), 1)
 		work, bag := activities{}, admin.Bag{}
-		work.add(&command.Shown{Activity: []command.Activity{shard, {Clients: []uint64{7, 8}}}})
+		work.add(&command.Shown{Activity: []command.Activity{shard, {Clients: []uint64{7, 8}}}}, nil)
 		require.Len(t, work.summarize(&bag), int(c.overdue), name)
 		require.Equal(t, []uint64{2, c.overdue}, []uint64{bag.Workers, bag.Overdue}, name)
 		require.InEpsilon(t, c.length, bag.MedianMillis, 0.13, name)

@@ -38,9 +38,9 @@ func (o *bagList) askShards() {
 	inspect := &command.Inspect{}
 	for shard := range shards {
 		o.Call(shard, inspect, func(a *command.Answer) {
-			if report := new(admin.Bags); json.Unmarshal(a.Body, report) == nil {
-				reports[shard] = report
-				work.add(a.Shown)
+			if report := new(command.Inspected); json.Unmarshal(a.Body, report) == nil {
+				reports[shard] = &report.Bags
+				work.add(a.Shown, report.RunTimes)
 			}
 			if len(reports) == int(shards) {
 				answer()
@@ -70,9 +70,9 @@ func (g *Room) ListLedBags(done func(admin.Bags)) {
 			continue
 		}
 		calls = append(calls, g.Call(shard, &command.Inspect{}, func(a *command.Answer) {
-			if report := new(admin.Bags); json.Unmarshal(a.Body, report) == nil {
-				reports[shard] = report
-				work.add(a.Shown)
+			if report := new(command.Inspected); json.Unmarshal(a.Body, report) == nil {
+				reports[shard] = &report.Bags
+				work.add(a.Shown, report.RunTimes)
 			}
 			if len(reports) == len(calls) {
 				g.Later(0, answer)

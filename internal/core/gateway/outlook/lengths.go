@@ -13,7 +13,7 @@ type span struct{ millis, count float64 }
 func spansOf(h command.Histogram, total float64) (spans []span) {
 	scale := total / float64(max(h.From(0), 1))
 	for bucket, count := range h {
-		if count > 0 {
+		if count > 0 && total > 0 {
 			spans = append(spans, span{float64(command.BucketStart(bucket)+command.BucketStart(bucket+1)) / 2, scale * float64(count)})
 		}
 	}
@@ -60,6 +60,14 @@ func (l lengths) remaining(age float64) (millis float64) {
 	rest, share := l.from(age)
 	for _, s := range rest {
 		millis += (s.millis - age) * s.count / share
+	}
+	return millis
+}
+
+// work returns the time that jobs of these ages have left in all.
+func (l lengths) work(ages []span) (millis float64) {
+	for _, age := range ages {
+		millis += age.count * l.remaining(age.millis)
 	}
 	return millis
 }

@@ -4,9 +4,13 @@
 // job as one that takes at least its age (lengths.go). Nothing shows how much longer a job will take that is
 // older than any finished one. The estimate is therefore made twice, as if such jobs ended now and as if
 // they ran as long again, and is given only if the two agree.
+//
+// Lengths and ages include the run time that a job has saved, so a waiting job may have an age too.
 package outlook
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -113,8 +117,10 @@ func (t Track) MillisLeft(bag *admin.Bag, work *command.Activity) uint64 {
 // estimate supposes that the jobs which outlast all finished ones take stretch times the age of the oldest.
 func (t Track) estimate(bag *admin.Bag, work *command.Activity, stretch float64) (millis float64, isKnown bool) {
 	claimed := float64(bag.Claimed - bag.Delayed)
-	running := spansOf(work.Ages, claimed)
-	lengths := estimateLengths(work.Lengths, float64(bag.Done), running, stretch)
+	resumed := float64(min(work.Resumable.From(0), bag.Waiting))
+	running, resumable := spansOf(work.Running, claimed), spansOf(work.Resumable, resumed)
+	begun := slices.SortedFunc(slices.Values(slices.Concat(running, resumable)), func(a, b span) int { return cmp.Compare(a.millis, b.millis) })
+	lengths := estimateLengths(work.Lengths, float64(bag.Done), begun, stretch)
 	millis = lengths.untilAllEnd(running)
 	if bag.Waiting == 0 {
 		return millis, true
@@ -125,11 +131,15 @@ func (t Track) estimate(bag *admin.Bag, work *command.Activity, stretch float64)
 		return 0, false
 	}
 	// The work is shared evenly until the last jobs start, and then the longest of those decides.
-	jobs, firstFree := float64(bag.Waiting), millis
+	fresh, firstFree := float64(bag.Waiting)-resumed, millis
+	jobs := fresh + lengths.work(begun)/mean
 	for _, age := range running {
-		remaining := lengths.remaining(age.millis)
-		jobs, firstFree = jobs+age.count*remaining/mean, min(firstFree, remaining)
+		firstFree = min(firstFree, lengths.remaining(age.millis))
 	}
-	lastJobs := lengths.untilAllEnd([]span{{0, max(min(float64(bag.Waiting), claimed), 1)}})
-	return max(millis, jobs/rate+max(lastJobs-mean, 0), firstFree+lastJobs), true
+	last, lastMean := []span{{0, max(min(fresh, claimed), 1)}}, mean // Jobs that have come back are served first.
+	if fresh == 0 {
+		last, lastMean = spansOf(work.Resumable, max(min(resumed, claimed), 1)), lengths.work(resumable)/resumed
+	}
+	lastJobs := lengths.untilAllEnd(last)
+	return max(millis, jobs/rate+max(lastJobs-lastMean, 0), firstFree+lastJobs), true
 }

@@ -34,7 +34,7 @@ func look(jobs []job, now uint64) (*admin.Bag, *command.Activity) {
 			bag.Waiting++
 		case j.end > now:
 			bag.Claimed++
-			work.Ages.Add(command.BucketOf(now-j.start), 1)
+			work.Running.Add(command.BucketOf(now-j.start), 1)
 		default:
 			bag.Done++
 			work.Lengths.Add(command.BucketOf(j.end-j.start), 1)
@@ -97,14 +97,14 @@ func TestACampaignThatIsNotMovingHasNoTimeLeft(t *testing.T) {
 	require.InEpsilon(t, 2_895_000, leftAfter(func(*admin.Bag, *command.Activity) {}), 0.1)
 	for name, change := range map[string]func(*admin.Bag, *command.Activity){
 		"its workers are gone":      func(b *admin.Bag, _ *command.Activity) { b.Workers = 0 },
-		"nothing is claimed":        func(b *admin.Bag, w *command.Activity) { b.Claimed, w.Ages = 0, nil },
+		"nothing is claimed":        func(b *admin.Bag, w *command.Activity) { b.Claimed, w.Running = 0, nil },
 		"it is paused":              func(b *admin.Bag, _ *command.Activity) { b.Paused = true },
 		"its tries fail":            func(b *admin.Bag, _ *command.Activity) { b.Failed = 4 },
 		"the rest is delayed":       func(b *admin.Bag, _ *command.Activity) { b.Waiting, b.Delayed = 0, b.Claimed },
 		"its lengths are forgotten": func(_ *admin.Bag, w *command.Activity) { w.Lengths = nil },
 		"its jobs hang": func(_ *admin.Bag, w *command.Activity) {
-			w.Ages = nil
-			w.Ages.Add(command.BucketOf(600_000), 4)
+			w.Running = nil
+			w.Running.Add(command.BucketOf(600_000), 4)
 		},
 	} {
 		require.Zero(t, leftAfter(change), name)
@@ -127,8 +127,29 @@ func TestThePaceLeavesOutTheWaitForWorkers(t *testing.T) {
 func TestParkedJobsCountTowardsThePace(t *testing.T) {
 	work := new(command.Activity)
 	work.Lengths.Add(command.BucketOf(200), 80)
-	work.Ages.Add(command.BucketOf(100), 1)
+	work.Running.Add(command.BucketOf(100), 1)
 	bag := &admin.Bag{Waiting: 299, Claimed: 1, Done: 80, Parked: 20, Failed: 100, Work: admin.Work{Workers: 1}}
 	track := Track{}.With(&admin.Bag{Waiting: 399, Claimed: 1}, 0).With(bag, 20*time.Second)
 	require.InEpsilon(t, 60_000, track.MillisLeft(bag, work), 0.01)
+}
+
+func TestSavedProgressShortensTheTimeLeft(t *testing.T) {
+	const hour = 3_600_000
+	length := (command.BucketStart(command.BucketOf(4*hour)) + command.BucketStart(command.BucketOf(4*hour)+1)) / 2
+	for name, c := range map[string]struct {
+		running, resumable, fresh uint32
+		want                      uint64
+	}{
+		"running jobs have resumed": {10, 0, 0, length / 2},
+		"waiting jobs have saves":   {10, 100, 0, 11 * length / 2},
+		"only some have":            {10, 100, 100, 11*length/2 + 10*length},
+	} {
+		work := new(command.Activity)
+		work.Lengths.Add(command.BucketOf(length), 1000)
+		work.Ages.Add(command.BucketOf(1000), c.running)
+		work.Running.Add(command.BucketOf(length/2), c.running)
+		work.Resumable.Add(command.BucketOf(length/2), c.resumable)
+		bag := &admin.Bag{Waiting: uint64(c.resumable + c.fresh), Claimed: uint64(c.running), Done: 1000, Work: admin.Work{Workers: 1}}
+		require.InEpsilon(t, c.want, Track{}.With(bag, 0).MillisLeft(bag, work), 0.05, name)
+	}
 }

@@ -3,11 +3,13 @@ package command
 import (
 	"math/bits"
 
+	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
+//msgp:ignore RunTimes Inspected
 //msgp:tuple Held Inspect HeldCursor HeldJob Activity Shown
 
 // Held is never logged. It lists up to Max claims on matching jobs, oldest first, as Answer.Shown
@@ -27,7 +29,7 @@ type HeldCursor struct {
 	Stamp, Tag uint64
 }
 
-// Inspect answers with an admin.Bags as JSON.
+// Inspect is answered with an Inspected.
 type Inspect struct{}
 
 // Shown is what a leader says of its claims, for display.
@@ -60,6 +62,22 @@ type Activity struct {
 	// Lengths are those of recently finished claims, and Ages those of the claims in force.
 	Lengths, Ages Histogram
 	Oldest        []HeldJob
+	// RunTimes travel in the answer's Body, since release 0.5 could not decode them here.
+	RunTimes `msg:"-"`
+}
+
+// RunTimes say how far a bag's unfinished jobs have come, with what they have saved.
+type RunTimes struct {
+	// Running has the claimed jobs, and Resumable the waiting ones that have saves.
+	Running   Histogram `json:"running,omitempty"`
+	Resumable Histogram `json:"resumable,omitempty"`
+}
+
+// Inspected is the Body of the answer to an Inspect, as JSON.
+type Inspected struct {
+	admin.Bags
+	// RunTimes has those of each Activity, in order. Release 0.5 leaves it out.
+	RunTimes []RunTimes `json:"run_times,omitempty"`
 }
 
 // Histogram counts spans of milliseconds, in four buckets for each power of two.

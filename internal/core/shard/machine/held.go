@@ -25,7 +25,7 @@ const (
 	newWorkJobs, newWorkFactor, newWorkMillis = 3, 4, 3000
 )
 
-// jobLengths counts how long finished jobs were claimed. Every replica does, so that a new leader knows. It is not saved.
+// jobLengths counts the run times of finished jobs. Every replica does, so that a new leader knows. It is not saved.
 type jobLengths struct {
 	counts  command.Histogram
 	total   int
@@ -116,7 +116,7 @@ func (m *Machine) timeJobs(bag *claimedBag, claims []*Claim) {
 	lengths := bag.lengths
 	for _, claim := range claims {
 		if claim.run.stamp != 0 {
-			lengths.add(claim.Age(m.Stamp), m.Stamp)
+			lengths.add(claim.RunTime(m.Stamp), m.Stamp)
 		}
 	}
 	lengths.fade(m.Stamp)
@@ -133,7 +133,7 @@ func (m *Machine) dropLeastLengths() {
 	}
 }
 
-// JobLengths returns how long a bag's recently finished jobs were claimed.
+// JobLengths returns the run times of a bag's recently finished jobs.
 func (m *Machine) JobLengths(bag store.BagKey) command.Histogram {
 	if lengths := m.lengths[bag]; lengths != nil {
 		return slices.Clone(lengths.counts)

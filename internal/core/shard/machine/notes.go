@@ -170,6 +170,7 @@ func (m *Machine) countNotes(bag store.BagKey, seq uint64, isShared bool, note *
 	}
 	m.Groups.NoteDeparture(bag, note, -change)
 	m.saves.Taken(bag.Space(), note, -change)
+	m.saves.CountWaiting(bag, note.Saved, change)
 }
 
 // noteStem is how the keys of a bag's notes begin. Each ends in its tuple's number.

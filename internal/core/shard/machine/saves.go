@@ -102,6 +102,19 @@ func (c *Claim) Saved() *wire.Saved {
 	return c.note.Saved
 }
 
+// RunTime is how far a claim's job has come: the run time that its save embodies, and the claim's time since.
+func (c *Claim) RunTime(now uint64) uint64 {
+	saved := c.Saved()
+	if saved == nil {
+		return c.Age(now)
+	}
+	const mostRanMillis = 1 << 40 // The run time is a client's word.
+	return min(saved.RanMillis, mostRanMillis) + min(c.Age(now), now-min(now, saved.Stamp))
+}
+
+// WaitingRunTimes returns those of a bag's waiting jobs that have saves.
+func (m *Machine) WaitingRunTimes(bag store.BagKey) command.Histogram { return m.saves.Waiting(bag) }
+
 // HasSaved reports whether the job's last save was made under this claim.
 func (c *Claim) HasSaved() bool { return c.Saved() != nil && c.Saved().Serial > 0 }
 

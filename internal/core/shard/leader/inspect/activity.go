@@ -25,6 +25,7 @@ func (l *Leader) inspectActivity(bags []admin.Bag) (report []command.Activity) {
 		if row := &bags[i]; row.Claimed > row.Delayed || row.Done > 0 {
 			bag := store.OnlyBag(row.Space, wire.Waiting, tuple.MustParsePattern(row.Pattern))
 			activity := command.Activity{Space: row.Space, Pattern: row.Pattern, Lengths: l.Machine.JobLengths(bag)}
+			activity.Resumable = l.Machine.WaitingRunTimes(bag)
 			l.inspectClaims(&activity, bag, inspectedClaims/max(claimed, 1))
 			report = append(report, activity)
 		}
@@ -51,6 +52,7 @@ func (l *Leader) inspectClaims(activity *command.Activity, bag store.BagKey, mos
 		}
 		previous = claim
 		activity.Ages.Add(command.BucketOf(claim.Age(now)), 1)
+		activity.Running.Add(command.BucketOf(claim.RunTime(now)), 1)
 		oldest = keepOldest(oldest, claim, now)
 		if i := slices.IndexFunc(ofClients, func(c *machine.Claim) bool { return c.Client() == claim.Client() }); i < 0 {
 			ofClients = keepOldest(ofClients, claim, now)

@@ -212,8 +212,11 @@ func (l *Leader) report(x *inspection) {
 		report.Outbox += posted - delivered
 	}
 	report.Bills = l.Machine.Bills.All(l.Links.Clock.Now())
-	body, _ := json.Marshal(report) // plain data
-	shown := &command.Shown{Activity: l.inspectActivity(report.Bags)}
+	shown, inspected := &command.Shown{Activity: l.inspectActivity(report.Bags)}, command.Inspected{Bags: report}
+	for i := range shown.Activity {
+		inspected.RunTimes = append(inspected.RunTimes, shown.Activity[i].RunTimes)
+	}
+	body, _ := json.Marshal(inspected) // plain data
 	for _, caller := range x.callers {
 		caller.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: body, Shown: shown})
 	}
