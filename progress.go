@@ -3,6 +3,7 @@ package shardline
 import (
 	"bytes"
 	"context"
+	"time"
 
 	"github.com/shardline/shardline/internal/client/loop"
 	"github.com/shardline/shardline/internal/client/progress"
@@ -30,7 +31,11 @@ func (c *Claim) SaveAndWait(ctx context.Context, state []byte) error {
 	if err != nil {
 		return err
 	}
-	return run.SaveAndWait(ctx, progress.Bytes(bytes.Clone(state)))
+	own := progress.Bytes(bytes.Clone(state))
+	if loop.HoldsUpHandler() {
+		defer run.NotePause(time.Now())
+	}
+	return run.SaveAndWait(ctx, own)
 }
 
 // Saved returns the state from which this run resumes, or nil if the job has none. Call it before the run's first save.

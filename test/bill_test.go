@@ -120,6 +120,28 @@ func TestAMachineLosesOnlyWhatItHasNotSavedAndOnlyWhileItIsGone(t *testing.T) {
 	})
 }
 
+func TestOnlyAWaitThatHoldsAJobUpIsBilledAsSaving(t *testing.T) {
+	for name, holdsUp := range map[string]bool{"in the handler": true, "beside it": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newSpace(t, nil)
+			s.out(job(0)...)
+			require.NoError(t, s.Work(s.ctx, intJobs, func(ctx context.Context, _ sl.Tuple) (sl.Effects, error) {
+				saved := make(chan error, 1)
+				save := func() { saved <- sl.ClaimOf(ctx).SaveAndWait(ctx, make([]byte, 4<<20)) }
+				if holdsUp {
+					save()
+				} else {
+					go save()
+				}
+				time.Sleep(10 * time.Millisecond)
+				return sl.Effects{}, <-saved
+			}, sl.UntilDone()))
+			b := s.awaitBill(func(b *admin.Bill) bool { return b.Times[bill.Finished] > 0 })
+			require.Equal(t, holdsUp, b.Times[bill.Saving] > 0)
+		})
+	}
+}
+
 func TestTheBillOutlastsRestartsAndGoesWithEmptying(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{Nodes: 3, Shards: 4})

@@ -3,6 +3,8 @@ package loop
 import (
 	"context"
 	"errors"
+	"runtime"
+	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/client/progress"
@@ -39,6 +41,19 @@ func ProgressOf(ctx context.Context) (*progress.Run, error) {
 	run := h.claim.Progress(start)
 	h.progress.Store(run)
 	return run, nil
+}
+
+// HoldsUpHandler reports whether its caller runs on a handler's own goroutine, so that a wait of its is lost to the job.
+// Jobs also wait for their saves on other goroutines, and work on meanwhile. Only the stack tells those apart.
+func HoldsUpHandler() bool {
+	var callers [256]uintptr
+	frames := runtime.CallersFrames(callers[:runtime.Callers(0, callers[:])])
+	for {
+		frame, more := frames.Next()
+		if isHandler := strings.HasSuffix(frame.Function, "/loop.(*loop).callHandler"); isHandler || !more {
+			return isHandler
+		}
+	}
 }
 
 // NoticeOf returns a channel that is closed once the worker of a handler's context has notice, or is stopped. It is nil for other contexts.

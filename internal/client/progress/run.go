@@ -94,7 +94,6 @@ func (r *Run) Save(state State) error {
 
 // SaveAndWait returns nil once the cluster has stored this state or a newer one. If ctx ends first, the save goes on.
 func (r *Run) SaveAndWait(ctx context.Context, state State) error {
-	defer r.notePause(time.Now())
 	serial, err := r.save(state, true)
 	if err != nil {
 		return err
@@ -154,7 +153,8 @@ func (r *Run) save(state State, isHurried bool) (serial uint64, err error) {
 // Meter is that of the run's start.
 func (r *Run) Meter() *meter.Saves { return r.start.Meter }
 
-func (r *Run) notePause(since time.Time) { r.start.Meter.Paused(time.Since(since)) }
+// NotePause says that the job has stood still for a save or a fetch, from a time until now.
+func (r *Run) NotePause(since time.Time) { r.start.Meter.Paused(time.Since(since)) }
 
 func (r *Run) noteMovement() {
 	if r.isFlushed.Load() {
@@ -240,7 +240,7 @@ func (r *Run) WriteSaved(ctx context.Context, w io.Writer) (err error) {
 	if !r.HasSaved() {
 		return nil
 	}
-	defer r.notePause(time.Now())
+	defer r.NotePause(time.Now())
 	err = r.saver.cluster.Fetch(ctx, r.claim, r.start.Saved, w)
 	r.saver.mu.Lock()
 	defer r.saver.mu.Unlock()

@@ -51,7 +51,7 @@ type Account struct {
 	ID     uint64 `msg:"id"`
 	Serial uint64 `msg:"serial"`
 	// Since is the cluster's clock when a node first answered one of them, or 0.
-	Since uint64 `msg:"since,omitempty"`
+	Since uint64 `msg:"since"`
 	Times Times  `msg:"ms"`
 }
 

@@ -9,36 +9,21 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
-	_ = zb0001Mask
-	if z.Since == 0 {
-		zb0001Len--
-		zb0001Mask |= 0x4
-	}
-	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
-
-	// skip if no fields are to be emitted
-	if zb0001Len != 0 {
-		// string "id"
-		o = append(o, 0xa2, 0x69, 0x64)
-		o = msgp.AppendUint64(o, z.ID)
-		// string "serial"
-		o = append(o, 0xa6, 0x73, 0x65, 0x72, 0x69, 0x61, 0x6c)
-		o = msgp.AppendUint64(o, z.Serial)
-		if (zb0001Mask & 0x4) == 0 { // if not omitted
-			// string "since"
-			o = append(o, 0xa5, 0x73, 0x69, 0x6e, 0x63, 0x65)
-			o = msgp.AppendUint64(o, z.Since)
-		}
-		// string "ms"
-		o = append(o, 0xa2, 0x6d, 0x73)
-		o = msgp.AppendArrayHeader(o, uint32(Parts))
-		for za0001 := range z.Times {
-			o = msgp.AppendInt64(o, z.Times[za0001])
-		}
+	// map header, size 4
+	// string "id"
+	o = append(o, 0x84, 0xa2, 0x69, 0x64)
+	o = msgp.AppendUint64(o, z.ID)
+	// string "serial"
+	o = append(o, 0xa6, 0x73, 0x65, 0x72, 0x69, 0x61, 0x6c)
+	o = msgp.AppendUint64(o, z.Serial)
+	// string "since"
+	o = append(o, 0xa5, 0x73, 0x69, 0x6e, 0x63, 0x65)
+	o = msgp.AppendUint64(o, z.Since)
+	// string "ms"
+	o = append(o, 0xa2, 0x6d, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(Parts))
+	for za0001 := range z.Times {
+		o = msgp.AppendInt64(o, z.Times[za0001])
 	}
 	return
 }

@@ -108,6 +108,7 @@ func (w *worker) save(ctx context.Context, save gate.Save) error {
 	case err != nil:
 		return err
 	case save.Wait:
+		defer run.NotePause(time.Now())
 		return run.SaveAndWait(ctx, state)
 	default:
 		return run.Save(state)
