@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/client/meter"
 	"github.com/shardline/shardline/internal/protocol/bill"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -86,7 +87,13 @@ func (l *loop) sendSlotReport(patience context.Context, report wire.SlotReport, 
 	defer cancel()
 	space, err := l.space.Session.SpaceID(ctx, l.space.Name)
 	l.meter.Enter(space, clock())
-	reading := l.meter.Read(clock(), report.IsLast)
+	state := meter.Supplied
+	if report.IsLast {
+		state = meter.Ended
+	} else if l.blocked.Load() > 0 {
+		state = meter.Dry
+	}
+	reading := l.meter.Read(clock(), state)
 	if err != nil {
 		return usualPeriod
 	}

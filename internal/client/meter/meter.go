@@ -107,8 +107,18 @@ type Reading struct {
 	Speed *bill.Speed
 }
 
-// Read returns the account so far. After the last reading, the worker's other loops have all its idle time.
-func (m *Meter) Read(at time.Duration, isLast bool) Reading {
+// State is what a loop is doing at a reading.
+type State uint8
+
+// The states. A loop is Dry while it waits for its bag to have a job. Once it has Ended, its worker's other loops have all the idle time.
+const (
+	Supplied State = iota
+	Dry
+	Ended
+)
+
+// Read returns the account so far.
+func (m *Meter) Read(at time.Duration, state State) Reading {
 	p, now := m.pool, at.Microseconds()
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -121,12 +131,12 @@ func (m *Meter) Read(at time.Duration, isLast bool) Reading {
 			r.Slots = min(r.Busy+float64(m.idle)/span, float64(p.slots))
 		}
 	}
-	m.bookIdleTime()
+	m.bookIdleTime(state)
 	var slow micros
 	r.Speed, slow = m.speed.read(now, m.advice.UsualMicros)
 	m.move(min(slow, m.booked[bill.Finished]), bill.Finished, bill.Slow)
 
-	m.readAt, m.ranThen, m.hasStarted, m.isClosed = now, ran, false, isLast
+	m.readAt, m.ranThen, m.hasStarted, m.isClosed = now, ran, false, state == Ended
 	m.booked[bill.Open] = ran - m.decided
 	for part, spent := range m.booked {
 		m.account.Times[part] = max(spent, 0) / 1000
@@ -137,9 +147,9 @@ func (m *Meter) Read(at time.Duration, isLast bool) Reading {
 }
 
 // bookIdleTime takes the idle slots to be waiting for the end if the loop has got no further job, while some job still runs.
-func (m *Meter) bookIdleTime() {
+func (m *Meter) bookIdleTime(state State) {
 	m.lastIdlePart = bill.Idle
-	if m.hasWorked && !m.hasStarted && (m.running > 0 || m.advice.IsBusy) {
+	if state != Supplied && m.hasWorked && !m.hasStarted && (m.running > 0 || m.advice.IsBusy) {
 		m.lastIdlePart = bill.End
 	}
 	outage := min(m.outage, m.idle)

@@ -19,7 +19,7 @@ func requireSeconds(t *testing.T, m *Meter, now time.Duration, want bill.Times) 
 	for part := range want {
 		want[part] *= 1000
 	}
-	require.Equal(t, want, m.Read(now, false).Account.Times)
+	require.Equal(t, want, m.Read(now, Dry).Account.Times)
 }
 
 func run(m *Meter, from, to time.Duration, part bill.Part) {
@@ -64,6 +64,8 @@ func TestIdleTimeIsTheEndsOrAnOutagesOnlyWithASignOfThat(t *testing.T) {
 	m.Hear(bill.Advice{TroubleMillis: 3000}, 2)
 	m.NoteOutage(2 * s)
 	requireSeconds(t, m, 23*s, bill.Times{bill.Idle: 10, bill.Finished: 1, bill.End: 7, bill.Outages: 5})
+	m.Hear(bill.Advice{IsBusy: true}, 3)
+	require.EqualValues(t, 7000, m.Read(30*s, Supplied).Account.Times[bill.End], "it only pauses after a failure")
 }
 
 func TestTheSpacesOfAWorkerPayForEachSlotOnce(t *testing.T) {
@@ -71,7 +73,7 @@ func TestTheSpacesOfAWorkerPayForEachSlotOnce(t *testing.T) {
 	a, b := pool.NewMeter(), pool.NewMeter()
 	run(a, 0, 10*s, bill.Finished)
 	run(b, 0, 4*s, bill.Failures)
-	require.Equal(t, bill.Times{bill.Failures: 4000, bill.Idle: 3000}, b.Read(10*s, true).Account.Times)
+	require.Equal(t, bill.Times{bill.Failures: 4000, bill.Idle: 3000}, b.Read(10*s, Ended).Account.Times)
 	requireSeconds(t, a, 20*s, bill.Times{bill.Finished: 10, bill.Idle: 23})
 }
 
@@ -80,12 +82,12 @@ func TestAnEmptiedSpaceGetsANewAccount(t *testing.T) {
 	m.Enter(5, 0)
 	run(m, 0, 10*s, bill.Finished)
 	m.Begin(10*s, false)
-	first := m.Read(11*s, false)
+	first := m.Read(11*s, Dry)
 	r := m.End(10*s, 12*s)
 	m.Forget(&r)
 	m.Enter(6, 13*s)
 	m.Enter(5, 13*s)
-	next := m.Read(15*s, false)
+	next := m.Read(15*s, Dry)
 	require.NotEqual(t, first.Account.ID, next.Account.ID)
 	require.Equal(t, []any{uint64(6), bill.Times{bill.Idle: 2000}}, []any{next.Space, next.Account.Times})
 }
@@ -113,7 +115,7 @@ func TestOnlyASlowMachineIsBilledAsSlow(t *testing.T) {
 				now += took
 			}
 			m.Hear(bill.Advice{UsualMicros: uint64(usual * 1e6)}, 1)
-			times = m.Read(now, false).Account.Times
+			times = m.Read(now, Dry).Account.Times
 		}
 		require.InDelta(t, c.want, float64(times[bill.Slow])/float64(times.Paid()), 0.005, name)
 	}

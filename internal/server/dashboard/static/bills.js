@@ -33,7 +33,7 @@ function card(bill) {
   const lost = (bill.paid_s * bill.lost_percent) / 100;
   const causes = Object.entries(bill.lost_by_cause).filter(([, percent]) => percent >= LEAST_PERCENT).sort(([, a], [, b]) => b - a);
   return html("section", { class: "card bill" },
-    html("h2", {}, html("span", { class: "located" }, html("span", {}, "The bill"), badge("", bill.space))),
+    html("h2", {}, "The bill", badge("", bill.space)),
     html("dl", { class: "counts" },
       figure("Paid", slotTime(bill.paid_s) + (bill.partial ? " or more" : ""), "paid"), figure("Useful", share(bill.useful_s), "done"),
       figure("In progress", share(bill.in_progress_s), "claimed"), figure("Lost", share(lost), "parked")),
