@@ -28,7 +28,7 @@ export function followFleets(fleets, earlier, now) {
   if (!earlier) return withSamples(fleets, [], now);
   const known = new Map(earlier.map((fleet) => [keyOf(fleet), fleet]));
   const present = new Set(fleets.map(keyOf));
-  const forgotten = earlier.filter((fleet) => !present.has(keyOf(fleet)) && wasAtWork(fleet)).map(({ space, text }) => ({ space, text, ...NOBODY }));
+  const forgotten = earlier.filter((fleet) => !present.has(keyOf(fleet)) && wasAtWork(fleet)).map(({ space, text, pattern }) => ({ space, text, pattern, ...NOBODY }));
   const rows = [...fleets, ...forgotten];
   return withSamples(rows, rows.map((fleet) => known.get(keyOf(fleet)) ?? { ...fleet, samples: [{ ...NOBODY, ...now }] }), now);
 }
