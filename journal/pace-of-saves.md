@@ -32,6 +32,7 @@ A job that saved before the notice goes on. It may finish or save again within t
 - The first version put four large states at once. Four for a shard that was down held up all others, so the bound is now in bytes, for each shard.
 - A claim's maximum age could be shorter than the period, so its job would never have advanced.
 - The benchmark first waited for one save in 16, to give its audit confirmed ones. Those skip the pace, and made 2,900 requests a second of the run above.
+- A job that was stopped at a notice went to the back of its bag, as any released job does. Its state then stayed until the campaign's end, which for the simulations comes to some 400 GB before replication, by calculation. It now goes to the front.
 - Reading a state made the session forget its claim, and so stopped every resumed run at once. The library's test missed that, since its handler ignored its context. The benchmark showed it as a campaign without an end.
 
 ## Leaving

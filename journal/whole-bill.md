@@ -93,17 +93,19 @@ A trial of the command with 0.5 and 200 slots, on another machine with a load av
 
 ## With saves and second copies
 
-These are the full campaigns on small fleets, one run each, with a leader killed. Servers and machines shared three cores of a machine with a load average near 60, and the first two runs shared those too. All were verified and complete.
+These are the full campaigns on small fleets, one run each, with a leader killed. Servers and machines shared three cores of a machine with a load average near 60, and the first run of the simulations shared those with the bundles. All were verified and complete.
 
 | Campaign | Flags | Lost, % | `end` | `idle` | `killed` | `stopped` | `saving` | `sick` | `discarded` | `overrun` | End, s | Longest job, s | Last exit, s |
 |---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
 | Simulations | `--compress 960 --slots 600 --machine-slots 2,4 --state-bytes 2000` | 6.5 | 1.15 | 2.44 | 1.27 | 0.05 | 0.47 | 1.06 | 0.08 | 0.02 | 15.2 | 15.0 | 0.09 |
+| Simulations, alone on the cores | The same | 4.7 | 0.81 | 1.04 | 1.38 | 0.08 | 0.27 | 1.08 | 0.06 | 0.01 | 15.6 | 15.0 | 0.05 |
 | Bundles | `--compress 480 --slots 600 --machine-slots 2,4` | 5.4 | 1.89 | 1.65 | 0.49 | 0.03 | 0.41 | 0.85 | 0.04 | 0.06 | 6.5 | 7.5 | 0.10 |
 | Steered | `--compress 80 --slots 400 --machine-slots 2,4` | 2.9 | 1.10 | 0.61 | 0.05 | 0.01 | 0 | 0.40 | 0.01 | 0.67 | 0.7 | 0.75 | 0.42 |
 
-- The first two miss 5%. `idle` and `saving` are connections and round trips on starved cores, which compression multiplies. In shorter runs that had the cores to themselves, at half the compression and with no leader killed, they came to 0.23 and 0.18 together. The other causes add up to 3.6 and 3.4.
+- The two runs that shared their cores miss 5%. `idle` and `saving` are connections and round trips on starved cores, which compression multiplies. In shorter runs that had the cores to themselves, at half the compression and with no leader killed, they came to 0.23 and 0.18 together. The other causes add up to 3.6 and 3.4.
+- Only in the second run did jobs that were stopped at a notice go to the front of their bag. That has not made its end longer by much.
 - The simulations' own pace of five minutes explains 1.07 of `killed`, by calculation. The rest is the library's delay and the round trip.
-- The end is the largest real loss. It lasts about one longest job, in which the fleet shrinks only by its deaths.
+- The end lasts about one longest job, in which the fleet shrinks only by its deaths.
 - With the full 2 MB on 32 slots, compressed 240 times and with real notices of 3 s, `stopped` was 0 and `saving` 0.36.
 
 ### Runs for 32 cores
@@ -128,4 +130,4 @@ f --nodes 6 --duration 90s --slots 20000 --job-length 1000h --save-every 5m --st
 | 4 | The million of the table above, and its `last_exit_s`. |
 | 5 and 6 | What 1 KB a minute from a million slots adds to `server_cores`. |
 | 7 | 150 MB a second of large states. |
-| 8 | A wave of 12 GB. If all were stored within the notice, `resumed_runs` is about 6,000, once their jobs have been claimed again. |
+| 8 | A wave of 12 GB. If all were stored within the notice, `resumed_runs` is about 6,000. |

@@ -92,7 +92,8 @@ func TestAJobSavesAtItsNoticeAndGoesBackAtOnce(t *testing.T) {
 			withEachSize(t, func(t *testing.T, s *space, state func(int) []byte) {
 				working, notify := context.WithCancel(s.ctx)
 				defer notify()
-				require.NoError(t, s.another().Work(working, intJobs, func(ctx context.Context, _ sl.Tuple) (sl.Effects, error) {
+				require.NoError(t, s.another().Work(working, sl.Pattern{"job", 0}, func(ctx context.Context, _ sl.Tuple) (sl.Effects, error) {
+					s.out(job(1)...) // The job that has saved must come before it.
 					notify()
 					<-sl.Notice(ctx)
 					if err := sl.ClaimOf(ctx).Save(ctx, state(1)); err != nil {

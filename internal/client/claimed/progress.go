@@ -25,6 +25,12 @@ func (c *Job) Flush(ctx context.Context) {
 	}
 }
 
+// HasState reports whether this run or an earlier one has saved.
+func (c *Job) HasState() bool {
+	run := c.Terms.Saver.Find(c.run())
+	return c.Saved != nil || run != nil && run.HasMadeSave()
+}
+
 // HasParted reports whether the job has saved since its notice.
 func (c *Job) HasParted() bool {
 	run := c.Terms.Saver.Find(c.run())

@@ -131,11 +131,16 @@ func (l *loop) release(claim *claimed.Job, cause error) error {
 }
 
 // releaseOnStop hands back a job that the loop's stop has cut short.
+// One with a state goes to the front of its bag, or the cluster would keep a state for nearly every job of a long campaign.
 func (l *loop) releaseOnStop(claim *claimed.Job) error {
+	if claim.HasState() {
+		claim.Flush(l.ending)
+		l.report(claim, JobReleased, nil)
+		return l.returnUnstarted(claim)
+	}
 	if l.ahead == nil {
 		return l.release(claim, nil)
 	}
-	claim.Flush(l.ending)
 	l.ahead.release(claim)
 	return nil
 }

@@ -541,7 +541,9 @@ func (l *loop) handlerFailed(claim *claimed.Job, slot int, run jobRun, cause err
 	_, aborted := errors.AsType[abortError](cause)
 	_, interrupted := errors.AsType[Interruption](cause)
 	switch {
-	case wasStoppedForLoss(cause), l.isChargeable(cause) && (claim.HasParted() || l.wasTakenAway(claim, run)):
+	case claim.HasParted() && (wasStoppedForLoss(cause) || l.isChargeable(cause)):
+		return verdict, l.releaseOnStop(claim)
+	case wasStoppedForLoss(cause), l.isChargeable(cause) && l.wasTakenAway(claim, run):
 		return verdict, l.release(claim, nil) // Its refusal says why.
 	case l.isChargeable(cause):
 		return l.chargeInSlot(claim, slot, run, cause)

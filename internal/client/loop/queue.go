@@ -123,7 +123,7 @@ func (p *pipeline) handBack(jobs ...*claimed.Job) {
 
 // returnUnstarted puts a slot's job back at the front of its bag.
 func (l *loop) returnUnstarted(claim *claimed.Job) error {
-	claim.Flush(l.ending) // A job whose process broke may have saved.
+	claim.Flush(l.ending) // A job that has started and saved goes back this way too.
 	if l.ahead != nil {
 		l.ahead.handBack(claim)
 		return nil

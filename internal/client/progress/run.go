@@ -212,6 +212,13 @@ func (r *Run) wake() {
 	}
 }
 
+// HasMadeSave reports whether the run has saved.
+func (r *Run) HasMadeSave() bool {
+	r.saver.mu.Lock()
+	defer r.saver.mu.Unlock()
+	return r.made > 0
+}
+
 // HasParted reports whether the run has saved since its notice.
 func (r *Run) HasParted() bool {
 	r.saver.mu.Lock()
