@@ -1,8 +1,9 @@
 /* The verdict on a campaign's end (gateway/campaign/verdict.go, shard/stages).
  *
  * Jobs go through three stages, each on its own shard. They are written in one step, at any time. The second stage's
- * worker names the first before it claims. The judge names only the last two. It reads their marks and links one shard
- * at a time, waits for an instant without work, which probe.pml shows it can find, and reads them again.
+ * worker names the first before it claims. The judge names only the last two. It reads their marks one shard
+ * at a time, waits for an instant without work, which probe.pml shows it can find, and reads the marks and links.
+ * Its early reading of the links may come in time for the first probe, or not.
  *
  * Checked: the verdict "done" comes only when every job has gone through all three stages.
  *
@@ -58,9 +59,13 @@ inline readMarks(withLinks) {
 }
 
 active proctype judge() {
-    readMarks(true);
+    if
+    :: readMarks(true)
+    :: skip
+    fi;
     do
-    :: atomic { open[1] + open[2] == 0 && (!knowsLink || open[0] == 0) -> hasNews = false }
+    :: readMarks(false);
+       atomic { open[1] + open[2] == 0 && (!knowsLink || open[0] == 0) -> hasNews = false }
 #ifdef READ_ONCE
        readMarks(false);
 #else

@@ -108,7 +108,7 @@ func TestTheMarksOfABagThatHasShrunkAreSoughtOnAllShards(t *testing.T) {
 
 func TestABoundedSearchForOtherNumbersOutlastsASilentShard(t *testing.T) {
 	_, verdict := judgeQuietShards(t, wire.Version6, encode("job", tuple.Int), wire.Judging{HasClaimed: true, SearchMillis: 2000}, func(_ *quietShards, call *leaderCall) bool {
-		return call.command.Kind() == command.KindScan
+		return call.command.Kind() == command.KindCount && string(call.command.(*command.Count).Pattern) == string(encode("job", tuple.Float))
 	})
 	require.Equal(t, wire.CampaignDone, verdict.Ending)
 }
@@ -125,4 +125,17 @@ func TestAVerdictAtVersion5AsksOnlyWhatRelease05Knows(t *testing.T) {
 		})
 		require.Equal(t, want, verdict.Ending)
 	}
+}
+
+func TestAStageThatHadBegunBeforeAProbesInstantNeedsNoOther(t *testing.T) {
+	q, verdict := judgeQuietShards(t, wire.Version6, encode("job"), wire.Judging{ExpectsJobs: true}, func(q *quietShards, call *leaderCall) bool {
+		if watch, ok := call.command.(*command.Watch); ok && string(watch.Pattern) == string(q.stage) {
+			q.probes++
+			call.answer(command.Answer{Outcome: command.Outcome{Status: command.Dry}, Token: 1, Past: wire.PastSome})
+			return true
+		}
+		return answerMarks(call, wire.PastSome, command.StageFacts{})
+	})
+	require.Equal(t, wire.CampaignDone, verdict.Ending)
+	require.Equal(t, 1, q.probes)
 }

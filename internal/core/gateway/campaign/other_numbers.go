@@ -38,12 +38,23 @@ func (o *wait) findOtherNumbers(done func(job []byte)) {
 		}
 		all.add()
 		shards := &kernel.Sweep{Request: &o.Request, Span: o.Gateway.Spans.Current(to.Span), IsSmall: true, Done: all.end}
-		shards.Ask = func(shard uint32) {
-			s.scan(shards, shard, command.Query{Space: o.Space, Area: wire.Delayed, Pattern: encoded}, nil)
-		}
+		shards.Ask = func(shard uint32) { s.count(shards, shard, command.Query{Space: o.Space, Pattern: encoded}) }
 		shards.Start()
 	}
 	all.end()
+}
+
+// count passes over a shard that has no match, as nearly all do, in one round trip.
+func (s *numberSearch) count(shards *kernel.Sweep, shard uint32, query command.Query) {
+	s.ask(shard, &command.Count{Query: query}, func(a *command.Answer) {
+		if a.Outcome.Count+a.Delayed > 0 {
+			query.Area = wire.Delayed
+			s.scan(shards, shard, query, nil)
+		} else {
+			shards.Hear(shard, a)
+			shards.Advance()
+		}
+	})
 }
 
 // scan reads a shard's delayed matches and then its waiting ones, since a tuple passes through them in that order.

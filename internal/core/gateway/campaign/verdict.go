@@ -17,9 +17,9 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// A campaign has ended if each of its stages had begun before an instant at which none had work. So a
-// verdict reads the stages' marks, waits for such an instant, and reads them again. It starts over if the second
-// reading has news: a stage that has begun, or an earlier stage that a worker has named. A worker
+// A campaign has ended if each of its stages had begun before an instant at which none had work. A probe finds such
+// an instant, and its first round shows the stages that had begun. The verdict then reads the stages' marks, and starts
+// over if they have news: another stage that has begun, or an earlier stage that a worker has named. A worker
 // names those before its first claim, so no job can have been finished unseen. models/verdict.pml checks this.
 
 // firstJobPoll is how often a verdict looks whether a stage has had its first job.
@@ -30,8 +30,8 @@ type verdict struct {
 	wait
 	// stages begins with the request's own pattern.
 	stages []*judgedStage
-	// hasNews is set if the marks have changed since the last probe began.
-	hasNews bool
+	// hasNewStage is set if one has been linked since the last probe began, and hasNews if a count has found work.
+	hasNewStage, hasNews bool
 	// patientUntil is when the stages' time for a first job ends. isLastLook is set if the last probe began after that.
 	patientUntil time.Duration
 	isLastLook   bool
@@ -44,6 +44,8 @@ type judgedStage struct {
 	// isNamed is set for the request's own stages, as opposed to those that workers have named.
 	isNamed bool
 	past    uint8
+	// hadBegun is set if it is known to have begun before the last probe's instant.
+	hadBegun bool
 	// isScattered is set if its marks may be on any shard.
 	isScattered bool
 	parked      uint64
@@ -81,16 +83,26 @@ func (o *verdict) Start() {
 		return
 	}
 	o.patientUntil = o.Gateway.Env.Now() + time.Duration(o.Judging.FirstJobMillis)*time.Millisecond
-	o.readMarks(o.awaitQuiet)
+	o.awaitQuiet()
+	// This early reading only saves the probes that would have lacked a linked stage.
+	o.readMarks(func() {
+		if o.hasNewStage && o.seat.IsTaken() {
+			o.seat.Leave()
+			o.awaitQuiet()
+		}
+	})
 }
 
 func (o *verdict) awaitQuiet() {
-	o.hasNews, o.isLastLook = false, o.Gateway.Env.Now() >= o.patientUntil
+	o.hasNewStage, o.hasNews, o.isLastLook = false, false, o.Gateway.Env.Now() >= o.patientUntil
+	for _, s := range o.stages {
+		s.hadBegun = s.past == wire.PastSome
+	}
 	o.room.prober.Join(&o.seat, o.scope, probes.ForWork, func(outcome *command.Outcome) {
 		switch outcome.Status {
 		case command.None:
 			o.wakeOthers()
-			o.readMarks(o.examine)
+			o.examine()
 		case command.Done:
 			o.noteWork(func() { o.pauseForWork(o.awaitQuiet) })
 		default:
@@ -167,7 +179,7 @@ func (o *verdict) hearMarks(s *judgedStage, a *command.Answer, all *join) {
 		}
 		to, _ := routing.NewRoute(pattern, &o.Placement) // it was checked before it was recorded
 		earlier := &judgedStage{Route: to}
-		o.stages, o.hasNews = append(o.stages, earlier), true
+		o.stages, o.hasNewStage = append(o.stages, earlier), true
 		o.include(to)
 		o.readMarksOf(earlier, all)
 	}
@@ -178,32 +190,42 @@ func (o *verdict) hearPast(s *judgedStage, a *command.Answer) {
 	if a.Outcome.Count+a.Claimed+a.Delayed+a.Parked > 0 {
 		past = wire.PastSome
 	}
-	o.hasNews = o.hasNews || past == wire.PastSome && s.past != past
 	s.past = max(s.past, past)
 }
 
-// examine follows an instant without work, and the reading of the marks after it.
+// examine follows an instant without work. It asks all its questions at once.
 func (o *verdict) examine() {
-	if o.hasNews {
+	for _, s := range o.stages {
+		if o.seat.SawBegun(s.Text) {
+			s.past, s.hadBegun = wire.PastSome, true
+		}
+	}
+	if o.hasNewMarks() {
 		o.awaitQuiet()
 		return
 	}
 	var left []byte
-	both := newJoin(func() { o.judge(left) })
-	if o.lack()&wire.LacksOtherNumbers == 0 {
-		both.add()
-		o.findOtherNumbers(func(job []byte) {
-			left = job
-			both.end()
-		})
-	}
+	all := newJoin(func() { o.judge(left) })
 	for _, s := range o.stages {
+		o.readMarksOf(s, all)
 		if s.parked = 0; o.lack()&wire.LacksParked == 0 {
-			both.add()
-			o.askEach(s.Span, &command.Count{Query: o.queryOf(s)}, func(a *command.Answer) { o.hearCount(s, a) }, both.end)
+			all.add()
+			o.askEach(s.Span, &command.Count{Query: o.queryOf(s)}, func(a *command.Answer) { o.hearCount(s, a) }, all.end)
 		}
 	}
-	both.end()
+	if o.lack()&wire.LacksOtherNumbers == 0 {
+		all.add()
+		o.findOtherNumbers(func(job []byte) {
+			left = job
+			all.end()
+		})
+	}
+	all.end()
+}
+
+// hasNewMarks reports whether a stage may have begun or been linked after the last probe's instant.
+func (o *verdict) hasNewMarks() bool {
+	return o.hasNewStage || slices.ContainsFunc(o.stages, func(s *judgedStage) bool { return s.past == wire.PastSome && !s.hadBegun })
 }
 
 // hearCount takes work for news, since it may be parked jobs that were requeued after the probe.
@@ -223,6 +245,8 @@ func (o *verdict) judge(left []byte) {
 	unknown := slices.IndexFunc(empty, func(s *judgedStage) bool { return s.past == wire.PastUnknown })
 	hasParked := slices.ContainsFunc(o.stages, func(s *judgedStage) bool { return s.parked > 0 })
 	switch {
+	case o.hasNewMarks():
+		o.awaitQuiet()
 	case left != nil:
 		o.pronounceLeft(left)
 	case o.hasNews:

@@ -124,6 +124,8 @@ type sharedProbe struct {
 	none      *command.Outcome
 	// lacks has what each shard has said in round two of a probe for work.
 	lacks []wire.Lack
+	// begun has the patterns of which round one has shown that they have had a job.
+	begun []string
 	// stageAt has the stage of each of the rounds' shards, and found is that of the last answer.
 	stageAt []*stage
 	found   stage
@@ -143,8 +145,9 @@ type Seat struct {
 	probe *sharedProbe
 	// index is among the members, where it may have been before.
 	index int
-	// lack is set when a probe for work ends with None.
-	lack wire.Lack
+	// lack and begun are set when a probe for work ends with None.
+	lack  wire.Lack
+	begun []string
 	// found is set when it ends with work.
 	found stage
 }
@@ -154,6 +157,9 @@ func (s *Seat) IsTaken() bool { return s.probe != nil }
 
 // Lack is what no shard has, once a probe for work has ended with None.
 func (s *Seat) Lack() wire.Lack { return s.lack }
+
+// SawBegun reports whether a probe for work that has ended with None saw, before its instant, that a pattern has had a job.
+func (s *Seat) SawBegun(pattern string) bool { return slices.Contains(s.begun, pattern) }
 
 // FoundIn returns the pattern that has work, once a probe for work has ended with some.
 func (s *Seat) FoundIn() (area wire.Area, pattern string) { return s.found.area, s.found.pattern }
@@ -300,6 +306,9 @@ func (p *sharedProbe) startRounds() {
 		p.rounds.Heard = func(i int, a *command.Answer) {
 			if p.key.mode == ForWork && stages[i].area != wire.Loading {
 				p.lacks[i] = wire.Lack(a.Lacks)
+				if a.Outcome.Status == command.Dry && a.Past == wire.PastSome && !slices.Contains(p.begun, stages[i].pattern) {
+					p.begun = append(p.begun, stages[i].pattern)
+				}
 			}
 			if stages[i].span.IsStale(shards[i], a.Epoch) {
 				p.checkSpans(stages, shards[i], a.Epoch)
@@ -444,7 +453,7 @@ func (p *sharedProbe) tellMembers(outcome *command.Outcome) {
 	}
 	for _, member := range members {
 		if member.seat.probe == ended {
-			member.seat.probe, member.seat.lack, member.seat.found = nil, lack, p.found
+			member.seat.probe, member.seat.lack, member.seat.begun, member.seat.found = nil, lack, p.begun, p.found
 			member.done(outcome)
 		}
 	}

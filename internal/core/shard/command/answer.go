@@ -105,7 +105,7 @@ type Answer struct {
 	// Stock is about how many more matches are free here. It comes with a Take whose
 	// IfNone is Once, and with a Settle that has WantStock.
 	Stock uint64 `msg:"s,omitempty"`
-	// Past is this shard's part of wire.Reply.Past.
+	// Past is this shard's part of wire.Reply.Past. The Dry notice of a wait's Watch has it too.
 	Past uint8 `msg:"past,omitempty"`
 	// Lacks is this shard's part of wire.Reply.Lacks. It answers the Recheck of a wait.
 	Lacks uint8 `msg:"lacks,omitempty"`

@@ -184,6 +184,9 @@ func (l *Leader) tellDry(c *Call) {
 	if c.inProgress {
 		c.watch ^= waitTokenBit
 	}
+	if c.inProgress && c.Area == wire.Waiting {
+		answer.Past = l.Machine.Past(c.Space, c.group.Pattern)
+	}
 	l.waiters.watches[c.watch] = standing{c.group.Pattern, l.waiters.watches[c.watch].calls + 1, c.inProgress && c.Area == wire.Waiting}
 	answer.Token = c.watch
 	c.Reply(&answer)
