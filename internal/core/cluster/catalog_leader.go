@@ -101,6 +101,7 @@ type groupReport struct {
 	load         float64
 	isSpread     bool
 	heard        time.Duration
+	ledSince     time.Duration
 	// pinnedUntil keeps the planner from moving the leader again. heir is where it last sent it.
 	pinnedUntil time.Duration
 	heir        NodeID
@@ -266,7 +267,7 @@ func (o *catalogLeadership) noteLeader(node NodeID, led ledGroup, isSpread bool)
 	}
 	if led.Term > group.term {
 		o.serial++
-		group.leader, group.term, group.serial = node, led.Term, o.serial
+		group.leader, group.term, group.serial, group.ledSince = node, led.Term, o.serial, o.c.awake
 		if node == group.heir && group.isBusy() && !group.gathers {
 			group.pinnedUntil = o.c.awake + busyPinTime
 		}

@@ -63,7 +63,11 @@ func (o *catalogLeadership) tick() {
 		if planReplicas {
 			changes = placement.MoveReplicas(state, lookUp, shards)
 		}
-		handovers = placement.MoveLeaders(state, lookUp, shards)
+		planned := state
+		if len(changes) > 0 {
+			planned, _ = state.Apply(changes)
+		}
+		handovers = placement.MoveLeaders(planned, lookUp, shards)
 		relocations = placement.MoveClients(gateways)
 	}, func() {
 		p.running = false
@@ -116,7 +120,7 @@ func (o *catalogLeadership) shards() []placement.Shard {
 	shards := make([]placement.Shard, len(o.groups))
 	for i, group := range o.groups {
 		shards[i] = placement.Shard{Leader: uint64(group.leader), Load: group.load, Pinned: o.c.awake < group.pinnedUntil, Level: group.isLevel, Spread: group.isSpread}
-		shards[i].Silent = o.isSilent(&group)
+		shards[i].Silent, shards[i].LedSince = o.isSilent(&group), group.ledSince
 		if group.heir != 0 && shards[i].Pinned {
 			shards[i].Leader = uint64(group.heir)
 		}

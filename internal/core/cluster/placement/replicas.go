@@ -48,6 +48,8 @@ type node struct {
 type layout struct {
 	nodes []*node
 	byID  map[uint64]*node
+	// leaders is set only for MoveReplicas.
+	leaders leaderships
 }
 
 func newLayout(members []catalog.Member, health func(id uint64) Health) *layout {
@@ -124,6 +126,7 @@ func Initial(members []catalog.Member, groups, replicas int) [][]uint64 {
 // such move lowers the crowding or the spread of counts, so the moves come to an end.
 func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shard) []catalog.Change {
 	l := newLayout(s.Members, health)
+	l.leaders = countLeaderships(s, health, shards)
 	order := make([]int, len(s.Groups))
 	for g := range s.Groups {
 		order[g] = g
@@ -145,6 +148,7 @@ func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shar
 	}
 	retarget := func(g int, voters []uint64) {
 		moved[g] = true
+		l.nameHeir(&s.Groups[g], shards[g].Leader, voters, g < int(s.Shards))
 		changes = append(changes, catalog.Change{Kind: catalog.Retarget, Group: uint32(g), Epoch: s.Groups[g].Epoch, Voters: voters})
 	}
 	for _, g := range order {
@@ -155,7 +159,7 @@ func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shar
 			retarget(g, voters)
 		}
 	}
-	for _, choose := range []func(*catalog.Group, Shard, []*node) (int, *node){l.repair, l.relieve, l.improve} {
+	moveEach := func(choose func(*catalog.Group, Shard, []*node) (int, *node)) {
 		for _, g := range order {
 			if !mayMove(g) {
 				continue
@@ -178,7 +182,23 @@ func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shar
 			retarget(g, ids)
 		}
 	}
+	moveEach(l.repair)
+	moveEach(l.relieve)
+	moveEach(l.improve(false))
+	if len(changes) == 0 && !hasMoves(s, shards) {
+		moveEach(l.improve(true))
+	}
 	return changes
+}
+
+// hasMoves leaves out the groups that have no leader to move them.
+func hasMoves(s *catalog.State, shards []Shard) bool {
+	for g := range s.Groups {
+		if s.Groups[g].Moving() && !shards[g].Silent {
+			return true
+		}
+	}
+	return false
 }
 
 // count adds a group to the nodes' counts. The catalog does not say which voter of
@@ -244,34 +264,41 @@ func (l *layout) relieve(group *catalog.Group, _ Shard, voters []*node) (place i
 	return 0, nil
 }
 
-func (l *layout) improve(group *catalog.Group, shard Shard, voters []*node) (place int, to *node) {
-	if group.Moving() || slices.ContainsFunc(voters, func(n *node) bool { return !n.up }) {
-		return 0, nil
+// improve moves a leader's replica for the counts' sake only if its hand-over evens out the leaderships, or as a last resort.
+func (l *layout) improve(isLastResort bool) func(*catalog.Group, Shard, []*node) (int, *node) {
+	return func(group *catalog.Group, shard Shard, voters []*node) (place int, to *node) {
+		if group.Moving() || slices.ContainsFunc(voters, func(n *node) bool { return !n.up }) {
+			return 0, nil
+		}
+		bestRelief, bestGap := 0, 1
+		for i, from := range voters {
+			// If a wide bag's leader goes first, the shard's work and its further copies go with it. That is worth waiting for.
+			leads := from.id == shard.Leader
+			if !from.mayGiveUp(shard) && !(leads && shard.Spread) {
+				continue
+			}
+			others := without(voters, i)
+			candidate, crowding := l.best(others, from)
+			if candidate == nil {
+				continue
+			}
+			relief, gap := from.crowding(others)-crowding, from.replicas-candidate.replicas
+			switch {
+			case !leads || gap <= 1:
+			case l.leaders.evensOut(from.id, candidate.id):
+				gap *= 2
+			case !isLastResort:
+				gap = 1
+			}
+			if relief > bestRelief || relief == bestRelief && gap > bestGap {
+				place, to, bestRelief, bestGap = i, candidate, relief, gap
+			}
+		}
+		if !voters[place].mayGiveUp(shard) {
+			return 0, nil
+		}
+		return place, to
 	}
-	bestRelief, bestGap := 0, 1
-	for i, from := range voters {
-		// If a wide bag's leader goes first, the shard's work and its further copies go with it. That is worth waiting for.
-		goesFirst := from.id == shard.Leader && shard.Spread
-		if !from.mayGiveUp(shard) && !goesFirst {
-			continue
-		}
-		others := without(voters, i)
-		candidate, crowding := l.best(others, from)
-		if candidate == nil {
-			continue
-		}
-		relief, gap := from.crowding(others)-crowding, from.replicas-candidate.replicas
-		if gap > 1 && goesFirst {
-			gap *= 2
-		}
-		if relief > bestRelief || relief == bestRelief && gap > bestGap {
-			place, to, bestRelief, bestGap = i, candidate, relief, gap
-		}
-	}
-	if !voters[place].mayGiveUp(shard) {
-		return 0, nil
-	}
-	return place, to
 }
 
 func (n *node) mayGiveUp(shard Shard) bool {

@@ -52,6 +52,7 @@ func (m *Member) Stores() bool { return m.State == Active && !m.GatewayOnly }
 // Group is where one Raft group should be. Its leader makes the group's own
 // configuration follow.
 type Group struct {
+	// Voters begins with the leader's heir, if the leader is not among them.
 	Voters []uint64
 	// Leaving may still be in the group's configuration.
 	Leaving []uint64
