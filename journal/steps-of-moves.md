@@ -2,7 +2,7 @@
 
 ## The problem
 
-A move was an open take, repeated until it found no match, with a lock against opposite moves. Its depth grew with the shards. The review measured these round trips in the simulation, on 64 shards. The last column is from `sim.TestMovesCancelsAndRequeuesKeepToTheirBudgetsOfRoundTrips`, and is the same on 256 shards, and at 100 and 400 ms.
+A move was an open take, repeated until it found no match, with a lock against opposite moves. Its depth grew with the shards. The review measured these round trips in the simulation, on 64 shards. The last column is from `sim.TestEveryOperationKeepsToItsBudgetOfRoundTrips`, and is the same on 256 shards, and at 100 and 400 ms.
 
 | Request | Before | The review's scatter | Now |
 |---|--:|--:|--:|

@@ -64,7 +64,9 @@ func TestAScanThroughEmptyShardsEndsItsPageInTime(t *testing.T) {
 	_, first := expectCall[*command.Scan](r)
 	first.answer(status(command.Done))
 	r.endTurn()
-	r.calls = slices.DeleteFunc(r.calls, func(call *leaderCall) bool { return call.command.Kind() == command.KindRead })
+	for _, glance := range r.takeCalls() {
+		glance.answer(status(command.Missed))
+	}
 	_, second := expectCall[*command.Scan](r)
 	r.pass(kernel.LongestPage)
 	second.answer(status(command.Done))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -21,7 +22,8 @@ func TestASlowListingOfClaimsEndsItsPageWithACursor(t *testing.T) {
 			_, call := expectCall[*command.Held](r)
 			asked[call.shard] = true
 			r.pass(kernel.LongestPage * 3 / 5)
-			call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done}, Shown: &command.Shown{Held: make([]command.HeldJob, 1)}})
+			tooLargeToAskAhead := command.Outcome{Status: command.Done, Tuples: make([]byte, limits.BatchBytes*2/5)}
+			call.answer(command.Answer{Outcome: tooLargeToAskAhead, Shown: &command.Shown{Held: make([]command.HeldJob, 1)}})
 		}
 		request.Cursor = w.expectReply().Cursor
 	}

@@ -205,28 +205,36 @@ func TestANewLeadersWatchStandsInIfNoMatchCameBetween(t *testing.T) {
 	}
 }
 
-func TestAScanPassesEmptyShardsAllAtOnce(t *testing.T) {
+func TestAScansPageJoinsTheSmallShardsThatHaveItsPriority(t *testing.T) {
 	r := newRig(t, wire.LatestVersion)
 	w, request := r.connect(1), wire.Request{Op: wire.OpScan, Pattern: encode(tuple.Int)}
 	serve := func(call *leaderCall) {
-		switch isProbe := call.command.Kind() == command.KindRead; {
-		case call.shard == 20 || call.shard == 50:
-			call.answer(found(encode(call.shard), 1))
-		case !isProbe:
-			r.gateway.Later(0, func() { call.answer(status(command.Done)) }) // A page waits for its turn.
-		case call.shard != 30: // That one waits for a shipment.
-			call.answer(status(command.None))
+		a := found(encode(call.shard), 1)
+		switch a.Outcome.Notes = []wire.Note{{Failures: call.shard}}; call.shard {
+		case 10, 20:
+		case 30:
+			a.Outcome.Priority = 1
+		case 50:
+			if call.command.Kind() == command.KindGlance {
+				a = status(command.Missed)
+			}
+		default:
+			a = status(command.Done)
 		}
+		call.answer(a)
 	}
-	var rows []byte
+	var pages []wire.Reply
 	total := 0
 	for more := true; more; more = len(request.Cursor) > 0 {
-		for w.send(request); len(w.replies) == 0; total++ {
-			r.hop(serve)
-		}
-		page := w.expectReply()
-		rows, request.Cursor = append(rows, page.Tuples...), page.Cursor
+		w.send(request)
+		hops, page := w.hopsToReply(serve)
+		total, request.Cursor = total+hops, page.Cursor
+		pages = append(pages, wire.Reply{Tuples: page.Tuples, Count: page.Count, Priority: page.Priority, Notes: page.Notes})
 	}
-	require.Equal(t, slices.Concat(encode(20), encode(50)), rows)
-	require.LessOrEqual(t, total, 12)
+	require.Equal(t, []wire.Reply{
+		{Tuples: slices.Concat(encode(10), encode(20)), Count: 2, Notes: []wire.Note{{Failures: 10}, {Index: 1, Failures: 20}}},
+		{Tuples: encode(30), Count: 1, Priority: 1, Notes: []wire.Note{{Failures: 30}}},
+		{Tuples: encode(50), Count: 1, Notes: []wire.Note{{Failures: 50}}},
+	}, pages)
+	require.Equal(t, 6, total)
 }

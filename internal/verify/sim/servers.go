@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,6 +26,7 @@ const dataDir, memoryDir = "/node", "/memory"
 // shape is the cluster that a run starts with.
 type shape struct {
 	nodes, gateways, replicas, shards int
+	memoryBytes                       int64
 	logBytes                          int64
 	rebuildAfter                      time.Duration
 	keyed                             bool
@@ -114,7 +116,7 @@ func (v *server) open(e env.Env) (world.Process, error) {
 		PlaceOf: func(dir string) string { return dir }, // Simulated disks are copied block by block.
 		Join:    []string{world.Anyone},                 // the others may all have moved by the time they are needed
 		Found:   v == s.servers[0], Shards: s.shape.shards, Replicas: s.shape.replicas,
-		MemoryBytes: 16 << 20, LogBytes: s.shape.logBytes, RebuildAfter: s.shape.rebuildAfter, Log: s.Logger(v.Addr()),
+		MemoryBytes: cmp.Or(s.shape.memoryBytes, 16<<20), LogBytes: s.shape.logBytes, RebuildAfter: s.shape.rebuildAfter, Log: s.Logger(v.Addr()),
 	}
 	if s.supports != nil {
 		config.Supports = s.supports(v)

@@ -24,6 +24,7 @@ type heldList struct {
 	page  wire.Reply
 	jobs  []command.HeldJob
 	endBy time.Duration
+	ahead kernel.Lookahead
 }
 
 var errHeldCursor = errcode.New(errcode.Invalid, "the cursor does not come from a listing of this pattern's claims")
@@ -56,34 +57,59 @@ func (o *heldList) jobsLeft() uint32 {
 }
 
 func (o *heldList) askShard() {
-	o.Call(o.walk.Shard, &command.Held{Query: o.Query(), After: o.after, Max: o.jobsLeft()}, func(a *command.Answer) {
-		if a.Outcome.Status != command.Done {
-			o.Conclude(0, &a.Outcome)
-			return
-		}
-		o.page.Tuples, o.jobs = append(o.page.Tuples, a.Outcome.Tuples...), append(o.jobs, a.Shown.Held...)
-		if o.resumeAt(a.Cursor); len(a.Cursor) > 0 {
-			o.goOn(a.Cursor, true)
-			return
-		}
-		wasEmpty := len(a.Shown.Held) == 0
-		o.walk.Step(a, func(more bool) {
-			if more && wasEmpty && len(o.jobs) == 0 {
-				o.walk.SkipEmpty(&command.Held{Query: o.Query()}, func() { o.goOn(nil, true) })
-			} else {
-				o.goOn(nil, more)
+	isWhole := o.after == command.HeldCursor{}
+	o.Call(o.walk.Shard, &command.Held{Query: o.Query(), After: o.after, Max: o.jobsLeft()}, func(a *command.Answer) { o.add(a, isWhole) })
+}
+
+// add takes an answer of the walk's shard, which begins with that shard's first claim if isWhole is set.
+func (o *heldList) add(a *command.Answer, isWhole bool) {
+	if a.Outcome.Status != command.Done {
+		o.Conclude(0, &a.Outcome)
+		return
+	}
+	o.page.Tuples, o.jobs = append(o.page.Tuples, a.Outcome.Tuples...), append(o.jobs, a.Shown.Held...)
+	if o.resumeAt(a.Cursor); len(a.Cursor) > 0 {
+		o.goOn(a.Cursor)
+		return
+	}
+	sample := kernel.Sample{Count: len(a.Shown.Held), Bytes: len(a.Outcome.Tuples)}
+	o.walk.Step(a, func(more bool) {
+		switch {
+		case !more:
+			o.nameWorkers()
+		case sample.Count == 0 && len(o.jobs) == 0:
+			o.walk.SkipEmpty(&command.Held{Query: o.Query()}, func() { o.goOn(nil) })
+		default:
+			if isWhole && sample.Count > 0 && (o.Gateway.Env.Now() < o.endBy || o.ahead.IsUnused()) {
+				o.ahead.Ask(&o.Request, o.walk.Ahead(), sample, o.roomLeft(), &command.Held{Query: o.Query(), Max: uint32(min(sample.Allowance().Count, limits.BatchHeld))})
 			}
-		})
+			o.goOn(nil)
+		}
 	})
 }
 
-func (o *heldList) goOn(cursor []byte, more bool) {
-	switch {
-	case !more:
-		o.nameWorkers()
-	case o.jobsLeft() == 0 || len(o.page.Tuples) >= limits.BatchBytes || o.Gateway.Env.Now() >= o.endBy:
+func (o *heldList) roomLeft() kernel.Sample {
+	return kernel.Sample{Count: int(o.jobsLeft()), Bytes: limits.BatchBytes - len(o.page.Tuples)}
+}
+
+func (o *heldList) goOn(cursor []byte) {
+	endPage := func() {
 		o.page.Cursor = kernel.ClientCursor(o.walk.Shard, cursor)
 		o.nameWorkers()
+	}
+	switch room := o.roomLeft(); {
+	case room.Count == 0 || room.Bytes <= 0:
+		endPage()
+	case o.ahead.Has(o.walk.Shard):
+		o.ahead.Take(&o.Request, o.walk.Shard, func(a *command.Answer) {
+			if a.Outcome.Status == command.Done && len(a.Shown.Held) > room.Count {
+				endPage()
+			} else {
+				o.add(a, true)
+			}
+		}, endPage)
+	case o.Gateway.Env.Now() >= o.endBy:
+		endPage()
 	default:
 		o.askShard()
 	}

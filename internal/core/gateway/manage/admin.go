@@ -1,6 +1,7 @@
 package manage
 
 import (
+	"encoding/json"
 	"errors"
 	"slices"
 
@@ -44,9 +45,20 @@ func (o *catalogCommand) run(next func(body []byte)) {
 // ask runs a command of the catalog. A setting that names no version gets this node's (cluster/choices.go), which must be the latest.
 func (o *catalogCommand) ask(command string, body []byte, done func([]byte, error)) {
 	if o.ChangesSetting() {
-		o.AfterSync(func() { o.send(command, body, done) })
+		o.afterCallersVersion(func() { o.send(command, body, done) })
 	} else {
 		o.send(command, body, done)
+	}
+}
+
+// afterCallersVersion runs next once this node's catalog is as new as the one that the setting's caller has read, or the latest if it names none.
+func (o *catalogCommand) afterCallersVersion(next func()) {
+	var named struct{ Version admin.Version }
+	view := o.Gateway.Cluster.View()
+	if json.Unmarshal(o.Body, &named) == nil && named.Version != 0 && uint64(named.Version) <= view.Version && view.ClusterVersion >= wire.Version6 {
+		next()
+	} else {
+		o.AfterSync(next)
 	}
 }
 

@@ -25,15 +25,23 @@ func (o *bagShow) Start() {
 	o.AfterSync(func() { findBagSpan(&o.Request, found, func(refusal *command.Outcome) { o.Conclude(0, refusal) }) })
 }
 
-// findBagSpan asks the bag's home.
+// findBagSpan asks the bag's home for its parts and its cap.
 func findBagSpan(r *kernel.Request, found func(admin.BagSpan), refused func(*command.Outcome)) {
 	view, home := r.Gateway.Cluster.View(), r.Span.Home()
-	span := admin.BagSpan{Width: view.Width(r.Space, r.Signature), Shards: []uint32{home}}
-	r.Call(home, &command.Spans{Space: r.Space}, func(a *command.Answer) {
-		if a.Outcome.Status != command.Done {
-			refused(&a.Outcome)
-			return
-		}
+	span, pending := admin.BagSpan{Width: view.Width(r.Space, r.Signature), Shards: []uint32{home}}, 2
+	ask := func(c command.Command, hear func(*command.Answer)) {
+		r.Call(home, c, func(a *command.Answer) {
+			if a.Outcome.Status != command.Done {
+				refused(&a.Outcome)
+				return
+			}
+			hear(a)
+			if pending--; pending == 0 {
+				found(span)
+			}
+		})
+	}
+	ask(&command.Spans{Space: r.Space}, func(a *command.Answer) {
 		for _, bag := range a.Wide.Bags {
 			if string(bag.Signature) != string(r.Signature) {
 				continue
@@ -44,22 +52,17 @@ func findBagSpan(r *kernel.Request, found func(admin.BagSpan), refused func(*com
 				}
 			}
 		}
-		r.Call(home, &command.Describe{Bag: bagOf(r)}, func(a *command.Answer) {
-			if a.Outcome.Status != command.Done {
-				refused(&a.Outcome)
-				return
-			}
-			// The home follows the catalog, unless a recovery has taken that back in time.
-			if span.Cap = view.Cap(r.Space, r.Signature); a.Shown.Description.Cap.Serial > span.Serial {
-				span.Cap = admin.Cap(a.Shown.Description.Cap)
-			}
-			span.Serial = 0
-			if intent := view.Intent(r.Space, r.Signature); intent.IsOpen() {
-				intent.Cap.Serial = 0
-				span.Pending = &intent.Cap
-			}
-			found(span)
-		})
+	})
+	ask(&command.Describe{Bag: bagOf(r)}, func(a *command.Answer) {
+		// The home follows the catalog, unless a recovery has taken that back in time.
+		if span.Cap = view.Cap(r.Space, r.Signature); a.Shown.Description.Cap.Serial > span.Serial {
+			span.Cap = admin.Cap(a.Shown.Description.Cap)
+		}
+		span.Serial = 0
+		if intent := view.Intent(r.Space, r.Signature); intent.IsOpen() {
+			intent.Cap.Serial = 0
+			span.Pending = &intent.Cap
+		}
 	})
 }
 
@@ -99,7 +102,7 @@ func (o *bagSet) Start() {
 		o.record(o.awaitHome)
 		return
 	}
-	o.AfterSync(func() {
+	o.afterCallersVersion(func() {
 		if o.Gateway.ClusterVersion() < wire.Version6 && o.cap.Keep > 0 {
 			o.Fail(wire.ErrNeedsUpgrade)
 		} else {

@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/gateway/kernel"
@@ -58,8 +59,11 @@ type scan struct {
 	room  *Room
 	walk  kernel.Walk
 	endBy time.Duration
-	// isEmpty has the shards ahead that have been asked for any match, and is true of those that had none.
-	isEmpty map[uint32]bool
+	// page has the tuples so far, from one shard's page and then from glances at the shards after it.
+	page *wire.Reply
+	// pageBytes is their size as rows.
+	pageBytes int
+	glances   kernel.Lookahead
 }
 
 func (o *scan) Validate(*kernel.Preparer) error { return o.CheckCursor(&o.walk, o.Area) }
@@ -77,62 +81,99 @@ func (o *scan) findPage() {
 	o.walk.Start(command.ErrCursor, func() { o.scanFrom(o.ShardCursor()) })
 }
 
+func (o *scan) pageSize() uint32 { return o.BatchSize(cmp.Or(o.Max, limits.BatchTuples)) }
+
 func (o *scan) scanFrom(cursor []byte) {
 	at, _ := command.ReadCursor(cursor)
-	rows := command.Scan{Query: o.Query(), Cursor: cursor, Max: o.BatchSize(cmp.Or(o.Max, limits.BatchTuples)), Split: o.Split}
+	rows := command.Scan{Query: o.Query(), Cursor: cursor, Max: o.pageSize(), Split: o.Split}
 	var page command.Command = &rows
 	if o.Columns {
 		page = &command.ScanColumns{Scan: rows}
 	}
 	o.Call(o.walk.Shard, page, func(a *command.Answer) {
-		switch {
-		case a.Outcome.Status != command.Done:
+		if a.Outcome.Status != command.Done {
 			o.Conclude(0, &a.Outcome)
-		case len(a.Cursor) > 0 || at.Until != 0: // With Until, another of the split scan's cursors has the rest.
-			o.answered(a, len(a.Cursor) > 0)
+			return
+		}
+		o.page, o.pageBytes = o.ReplyFor(0, &a.Outcome, &wire.Reply{}), a.Outcome.RowBytes()
+		o.page.Tuples, o.page.Notes = slices.Clip(o.page.Tuples), slices.Clip(o.page.Notes) // They are the link's.
+		switch {
+		case len(a.Cursor) > 0:
+			o.stayOnShard(a)
+		case at.Until != 0: // Another of the split scan's cursors has the rest.
+			o.Reply(o.page)
 		default:
-			kept := *a
-			o.walk.Step(a, func(more bool) {
-				if more {
-					o.passEmpty(len(cursor) == 0 && kept.Outcome.Count == 0)
-				}
-				o.answered(&kept, more)
-			})
+			o.leaveShard(a, len(cursor) == 0)
 		}
 	})
 }
 
-// passEmpty follows a step. After a shard with nothing to read, it asks those ahead for any match, all at once. The scan
-// does not wait for that, since a probe may wait for a shipment. The last is never passed, since its answer leads to the next step.
-func (o *scan) passEmpty(wasEmpty bool) {
-	ahead := o.walk.Ahead()
-	for len(ahead) > 1 && o.isEmpty[ahead[0]] {
-		ahead = ahead[1:]
-	}
-	o.walk.Shard = ahead[0]
-	end := min(len(ahead)-1, o.Gateway.Widest(len(o.Pattern), len(ahead)))
-	if !wasEmpty || o.isEmpty != nil || end <= 1 || o.Gateway.Env.Now() >= o.endBy {
-		return
-	}
-	o.isEmpty = map[uint32]bool{}
-	probe := &command.Read{Query: o.Query(), IfNone: command.Probe}
-	for _, shard := range ahead[1:end] {
-		o.Call(shard, probe, func(a *command.Answer) { o.isEmpty[shard] = a.Outcome.Status == command.None })
-	}
-}
-
-func (o *scan) answered(a *command.Answer, more bool) {
-	if more && a.Outcome.Count == 0 && len(a.Later) == 0 && o.Gateway.Env.Now() < o.endBy {
+func (o *scan) stayOnShard(a *command.Answer) {
+	if a.Outcome.Count == 0 && len(a.Later) == 0 && o.Gateway.Env.Now() < o.endBy {
 		o.scanFrom(a.Cursor)
 		return
 	}
-	reply := o.ReplyFor(0, &a.Outcome, &wire.Reply{})
-	if shard := o.walk.Shard; more {
-		reply.Cursor = kernel.ClientCursor(shard, a.Cursor)
-		o.room.noteView(scanner{o.Client, shard}, a.Cursor)
-		for _, later := range a.Later {
-			reply.Later = append(reply.Later, kernel.ClientCursor(shard, later))
-		}
+	o.room.noteView(scanner{o.Client, o.walk.Shard}, a.Cursor)
+	for _, later := range a.Later {
+		o.page.Later = append(o.page.Later, kernel.ClientCursor(o.walk.Shard, later))
 	}
-	o.Reply(reply)
+	o.endPage(a.Cursor)
+}
+
+// leaveShard follows a shard's last answer. If that was also its first, it shows how many further shards may fit the page.
+func (o *scan) leaveShard(last *command.Answer, wasWhole bool) {
+	sample := kernel.Sample{Count: int(last.Outcome.Count), Bytes: last.Outcome.RowBytes()}
+	o.walk.Step(last, func(more bool) {
+		if !more {
+			o.Reply(o.page)
+			return
+		}
+		isInTime := o.Gateway.Env.Now() < o.endBy
+		if room := o.roomLeft(); wasWhole && room.Count > 0 && (isInTime || o.glances.IsUnused()) && o.Gateway.ClusterVersion() >= wire.Version6 {
+			each := sample.Allowance()
+			o.glances.Ask(&o.Request, o.walk.Ahead(), sample, room, &command.Glance{Query: o.Query(), Max: uint32(each.Count), MaxBytes: uint32(each.Bytes)})
+		}
+		if o.glances.Has(o.walk.Shard) {
+			o.glances.Take(&o.Request, o.walk.Shard, o.addGlance, o.passGlance)
+		} else {
+			o.passGlance()
+		}
+	})
+}
+
+func (o *scan) roomLeft() kernel.Sample {
+	return kernel.Sample{Count: int(o.pageSize()) - int(o.page.Count), Bytes: limits.BatchBytes - o.pageBytes}
+}
+
+// addGlance adds a shard's tuples to the page if they all fit. A page has one priority.
+func (o *scan) addGlance(a *command.Answer) {
+	found, page, room := &a.Outcome, o.page, o.roomLeft()
+	fits := int(found.Count) <= room.Count && len(found.Tuples) <= room.Bytes && (page.Count == 0 || found.Priority == page.Priority)
+	if found.Status != command.Done || found.Count > 0 && !fits {
+		o.passGlance()
+		return
+	}
+	if found.Count > 0 {
+		for _, note := range found.Notes {
+			note.Index += uint32(page.Count)
+			page.Notes = append(page.Notes, note)
+		}
+		page.Tuples, page.Count, page.Priority = append(page.Tuples, found.Tuples...), page.Count+found.Count, found.Priority
+		o.pageBytes += len(found.Tuples)
+	}
+	o.leaveShard(a, true)
+}
+
+// passGlance leaves the walk's shard to a page of its own, which is this one if it is still empty.
+func (o *scan) passGlance() {
+	if o.page.Count == 0 && o.Gateway.Env.Now() < o.endBy {
+		o.scanFrom(nil)
+	} else {
+		o.endPage(nil)
+	}
+}
+
+func (o *scan) endPage(cursor []byte) {
+	o.page.Cursor = kernel.ClientCursor(o.walk.Shard, cursor)
+	o.Reply(o.page)
 }

@@ -11,19 +11,28 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// valueRequest is any request on large values. All but a listing are one call to one shard.
+// valueRequest is a request on one large value, which is one call to one shard.
 type valueRequest struct {
 	kernel.Request
 	shard   uint32
 	command command.Command
 }
 
+var (
+	errNamed       = errcode.New(errcode.Invalid, "a request on values cannot have a request ID")
+	errNoSuchValue = errcode.New(errcode.Invalid, "the request names no value of this cluster")
+)
+
 // OperationFor returns the operation of a request on large values, or for a job's saved state.
 func OperationFor(op wire.Op) kernel.Operation {
-	if op == wire.OpGetState {
+	switch op {
+	case wire.OpGetState:
 		return new(stateRead)
+	case wire.OpValues:
+		return new(listing)
+	default:
+		return new(valueRequest)
 	}
-	return new(valueRequest)
 }
 
 func (o *valueRequest) Validate(*kernel.Preparer) error {
@@ -31,15 +40,15 @@ func (o *valueRequest) Validate(*kernel.Preparer) error {
 	if v == nil {
 		v = new(wire.Value)
 	}
-	switch needsValue := o.Op != wire.OpBeginPut && o.Op != wire.OpValues && (o.Op != wire.OpDeleteValue || o.ForClaim == nil); {
+	switch needsValue := o.Op != wire.OpBeginPut && (o.Op != wire.OpDeleteValue || o.ForClaim == nil); {
 	case o.Name != "":
-		return errcode.New(errcode.Invalid, "a request on values cannot have a request ID")
+		return errNamed
 	case o.ForClaim != nil && o.ForClaim.Shard >= o.Placement.Shards:
 		return kernel.ErrNoSuchClaim
 	case o.AsState && (!o.Op.Writes() || o.ForClaim == nil || o.Value == nil && o.Op == wire.OpDeleteValue):
 		return errcode.New(errcode.Invalid, "only the requests of a claim's put can be for a state")
 	case needsValue && o.Value == nil, v.Shard >= o.Placement.Shards, len(v.Hash) > sha256.Size:
-		return errcode.New(errcode.Invalid, "the request names no value of this cluster")
+		return errNoSuchValue
 	case len(o.Body) > limits.PieceBytes:
 		return errcode.New(errcode.TooLarge, "a piece of %d bytes is over the limit of %d", len(o.Body), limits.PieceBytes)
 	case v.Size > limits.ValueBytes || uint64(v.Piece) >= wire.Pieces(limits.ValueBytes):
@@ -77,8 +86,6 @@ func (o *valueRequest) address(v *wire.Value) {
 		o.command = &command.SealPut{Value: *v, ForJob: forJob}
 	case o.Op == wire.OpGetPiece:
 		o.shard, o.command = id.ShardOf(v.Piece, o.Placement.Shards), &command.GetPiece{Space: o.Space, Value: *v, OnlyChecks: o.Check}
-	case o.Op == wire.OpValues:
-		o.command = &command.ListValues{Space: o.Space, From: v.Serial + 1}
 	case o.Value == nil:
 		o.shard, o.command = o.ForClaim.Shard, &command.DeleteValue{FirstClaim: o.ForClaim.Secret, Claims: max(o.Max, 1)}
 	default:
@@ -93,8 +100,6 @@ func (o *valueRequest) Start() {
 	switch request := command.RequestOf(o.command); {
 	case o.Op == wire.OpGetPiece && !o.Check && o.Value.Size > limits.UncachedBytes:
 		o.InTurn(kernel.ValuePiece, o.send)
-	case o.Op == wire.OpValues:
-		o.InTurn(kernel.Search, o.send)
 	case request == nil:
 		o.send()
 	case o.HasNoRoomFor(o.shard):
@@ -124,29 +129,7 @@ func (o *valueRequest) answered(a *command.Answer) {
 		o.Conclude(o.shard, &a.Outcome)
 	case o.Op == wire.OpBeginPut:
 		o.Reply(&wire.Reply{Values: []wire.Value{{Shard: o.shard, Serial: a.Outcome.Count}}})
-	case o.Op == wire.OpValues:
-		o.listed(a.Body)
 	default:
 		o.Conclude(o.shard, &a.Outcome)
 	}
-}
-
-// listed replies with a shard's page, or goes on to the next shard if that is empty.
-func (o *valueRequest) listed(records []byte) {
-	if len(records) == 0 && o.shard+1 < o.Placement.Shards {
-		o.shard, o.command = o.shard+1, &command.ListValues{Space: o.Space}
-		o.send()
-		return
-	}
-	var page wire.Reply
-	for len(records) > 0 {
-		var v wire.Value
-		var err error
-		if records, err = v.UnmarshalMsg(records); err != nil {
-			o.Fail(err)
-			return
-		}
-		page.Values = append(page.Values, v)
-	}
-	o.Reply(&page)
 }

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -84,6 +85,9 @@ type GetPiece struct {
 
 // ListValues is answered with the records of the next stored values from a serial on, end to end in the Body.
 type ListValues struct{ Space, From uint64 }
+
+// ValuesPerPage is how many that answer has, unless the shard has no more.
+var ValuesPerPage = threshold.Of(512, 2)
 
 // NoValue is the outcome of a read of a value that is not stored.
 func NoValue() Outcome {

@@ -21,7 +21,9 @@ type Leader struct {
 	setting []trimWait
 	// isTrimmed is false while a bag may have tuples that its cap has not ranked.
 	isTrimmed bool
-	votes     []*capVote
+	// trimming is how many tuples its Trim in the log may rank, or 0.
+	trimming uint32
+	votes    []*capVote
 }
 
 // trimWait is a call that waits for a bag to be trimmed.
@@ -55,7 +57,7 @@ func (l *Leader) AnswerOnceTrimmed(c *kernel.Call, signature string) {
 }
 
 func (l *Leader) trimApplied(*kernel.Call, command.Outcome) {
-	l.host.trimmer = nil
+	l.trimming = 0
 	l.TrimNext()
 }
 
@@ -69,18 +71,30 @@ func (l *Leader) Tick() {
 	}
 }
 
-// TrimNext answers the calls whose bags have been trimmed, and goes on with one that has not. A node's
-// leaders have one Trim in their logs at a time, since applying has no budget.
+// TrimNext answers the calls whose bags have been trimmed, and goes on with one that has not. The Trims in
+// the logs of a node's leaders rank trimmedAtOnce tuples between them, since applying has no budget.
 func (l *Leader) TrimNext() {
 	l.setting = slices.DeleteFunc(l.setting, l.endsWait)
 	bags := l.Machine.Caps.CappedBags()
 	at := slices.IndexFunc(bags, l.Machine.Caps.IsUntrimmed)
 	l.isTrimmed = at < 0
-	if trimmer := l.host.trimmer; at >= 0 && (trimmer == nil || trimmer.Deposed) {
-		l.host.trimmer = l
-		l.ProposeOwn(&command.Trim{Bag: kernel.BagOf(bags[at]), Max: trimmedAtOnce})
+	if l.isTrimmed || l.trimming > 0 {
+		return
+	}
+	if size := uint32(min(l.Machine.Size(bags[at])+1, uint64(trimmedAtOnce))); size <= l.host.roomToTrim() {
+		l.trimming, l.host.trimmers = size, append(l.host.trimmers, l)
+		l.ProposeOwn(&command.Trim{Bag: kernel.BagOf(bags[at]), Max: size})
 		l.EndEntry()
 	}
+}
+
+func (h *Host) roomToTrim() uint32 {
+	h.trimmers = slices.DeleteFunc(h.trimmers, func(l *Leader) bool { return l.trimming == 0 || l.Deposed })
+	room := trimmedAtOnce
+	for _, l := range h.trimmers {
+		room -= l.trimming
+	}
+	return room
 }
 
 // endsWait answers a call unless that is to wait, and reports whether it did.

@@ -9,8 +9,8 @@ import (
 
 // Host is what the leaders of one node share. Its zero value is ready.
 type Host struct {
-	// trimmer is the leader that has a Trim in its log, or nil.
-	trimmer *Leader
+	// trimmers are the leaders that may have a Trim in their logs.
+	trimmers []*Leader
 }
 
 // Needs is what this feature asks of the rest of the leader.

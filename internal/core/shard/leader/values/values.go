@@ -20,7 +20,7 @@ import (
 
 const idlePutCheck = time.Second
 
-var mostDropping, valuesPerPage = threshold.Of(64, 2), threshold.Of(512, 2)
+var mostDropping = threshold.Of(64, 2)
 
 // Leader is a term's work on large values.
 type Leader struct {
@@ -155,7 +155,7 @@ func (l *Leader) WithRecord(c *kernel.Call, key string, found func(record []byte
 
 func (l *Leader) listValues(c *kernel.Call, asked *command.ListValues) {
 	l.QueueSearch(func() {
-		records := l.Machine.StoredValues(asked.Space, asked.From, valuesPerPage)
+		records := l.Machine.StoredValues(asked.Space, asked.From, command.ValuesPerPage)
 		l.Spend(len(records))
 		c.Reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: records})
 	})

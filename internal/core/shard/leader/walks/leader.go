@@ -52,6 +52,7 @@ func (l *Leader) Tick() {
 // Handlers serve the commands of this feature.
 var Handlers = kernel.Handlers[*Leader]{
 	command.KindCount:         {Serve: (*Leader).Confirm, Confirmed: (*Leader).count},
+	command.KindGlance:        {Serve: (*Leader).Confirm, Confirmed: kernel.Typed((*Leader).glance)},
 	command.KindScanColumns:   {Serve: (*Leader).Confirm, Confirmed: kernel.Typed((*Leader).scanColumns)},
 	command.KindScan:          {Serve: (*Leader).Confirm, Confirmed: kernel.Typed((*Leader).scan)},
 	command.KindReaders:       {Serve: kernel.Typed((*Leader).serveReaders)},

@@ -19,7 +19,9 @@ var mostParts, partsBytes = threshold.Of(64, 3), 64 << 10
 type scanPage struct {
 	*pager
 	page command.Outcome
-	most uint64
+	// It has room for most tuples, and for mostBytes.
+	most      uint64
+	mostBytes int
 	// first is where the page begins.
 	first search.Lead
 	// keepsColumns lets the page have column blocks. saved is then how much smaller they make it.
@@ -63,7 +65,7 @@ func viewName(c *kernel.Call, id uint64) command.ViewName {
 // readPage answers with a page of a view. Most scans have one page, so the first is tried with none, and v is then nil.
 // A page stands if its view has lasted, or if no match has been replaced.
 func (l *Leader) readPage(c *kernel.Call, scan *command.Scan, v *view) {
-	p := &scanPage{pager: l.newPager(c, scan.Cursor), page: command.Outcome{Status: command.Done}, most: uint64(scan.Max)}
+	p := &scanPage{pager: l.newPager(c, scan.Cursor), page: command.Outcome{Status: command.Done}, most: uint64(scan.Max), mostBytes: limits.BatchBytes}
 	p.keepsColumns = c.Kind == command.KindScanColumns
 	replacements := func() uint64 { return l.Machine.Replacements.Count(c.Space, c.Area, p.asked) }
 	var before uint64
@@ -100,6 +102,20 @@ func (l *Leader) readPage(c *kernel.Call, scan *command.Scan, v *view) {
 	})
 }
 
+// glance is readPage for a first page that must also be the last.
+func (l *Leader) glance(c *kernel.Call, asked *command.Glance) {
+	p := &scanPage{pager: l.newPager(c, nil), page: command.Outcome{Status: command.Done}, most: uint64(asked.Max), mostBytes: int(asked.MaxBytes)}
+	replacements := func() uint64 { return l.Machine.Replacements.Count(c.Space, c.Area, p.asked) }
+	before := replacements()
+	l.fillPage(c, p.pager, l.QueueSearch, p.fill, func() {
+		if l.SpendOnPage(&p.page); p.ended && before == replacements() {
+			l.SendPage(c, &command.Answer{Outcome: p.page})
+		} else {
+			c.Answer(command.Outcome{Status: command.Missed})
+		}
+	})
+}
+
 // answerScan gives out a page that has been filled. v is nil if that is the scan's only one.
 func (l *Leader) answerScan(c *kernel.Call, scan *command.Scan, p *scanPage, v *view) {
 	if p.keepsColumns {
@@ -130,7 +146,7 @@ func (l *Leader) noteServed(v *view, cursor []byte, answer *command.Answer) {
 func (p *scanPage) rowBytes() int { return len(p.page.Tuples) + p.saved }
 
 func (p *scanPage) hasRoom() bool {
-	return p.page.Count < p.most && p.rowBytes() < limits.BatchBytes
+	return p.page.Count < p.most && p.rowBytes() < p.mostBytes
 }
 
 func (p *scanPage) fill() {
@@ -204,7 +220,7 @@ func (p *scanPage) copySpan() {
 		until = min(end, run.First)
 	}
 	if p.at.From < until {
-		first, past, count, _ := p.reader.Span(p.shard, bag, p.at.From, int(min(p.most-p.page.Count, until-p.at.From)), limits.BatchBytes-p.rowBytes())
+		first, past, count, _ := p.reader.Span(p.shard, bag, p.at.From, int(min(p.most-p.page.Count, until-p.at.From)), p.mostBytes-p.rowBytes())
 		if count > 0 && first < until {
 			if span := (command.Span{First: first, End: min(past, until)}); p.keepsColumns {
 				p.saved += p.Machine.CopyMixed(bag, span, &p.page)
