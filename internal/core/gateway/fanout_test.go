@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"

@@ -112,7 +112,7 @@ var steeringBugs = []Bug{
 	},
 	{
 		Name:  "page-of-claims-walks-every-shard",
-		edits: []edit{{gatewayDir + "inspect/held.go", " || o.Gateway.Env.Now() >= o.endBy", ""}},
+		edits: []edit{{gatewayDir + "inspect/held.go", "case o.Gateway.Env.Now() >= o.endBy:", "case false:"}},
 		test:  goTest{gatewayPackage, "TestASlowListingOfClaimsEndsItsPageWithACursor", "a reply is due"},
 	},
 	{
