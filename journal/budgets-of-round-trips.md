@@ -2,7 +2,7 @@
 
 ## The problem
 
-On saturated nodes a hop takes 0.1 to 0.5 s, [whatever admission does](admitting-once.md). So a request's time is its depth, and only moves had a budget for that. The first fault check that I ran stalled eight times, and five of those were a `wait`.
+On saturated nodes a hop takes 0.1 to 0.5 s, [whatever admission does](admitting-once.md). So a request's time is its depth, and only moves had a budget for that. The first fault check that I ran had seven stalls, and five of those were a `wait`.
 
 `sim.TestEveryOperationKeepsToItsBudgetOfRoundTrips` now times 57 cases on five nodes and a gateway without replicas, with 64 and 256 shards and round trips of 100 and 400 ms. The figures count the client's own trip. A read costs two at its shard, since that gateway can attest no leader.
 
