@@ -2,6 +2,8 @@ package test
 
 import (
 	"context"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -34,14 +36,20 @@ func (s *space) setWidth(p sl.Pattern, width sl.Width) error {
 	return err
 }
 
-// shardsWith counts the shards that hold matches, since each fills a page of its own.
-func (s *space) shardsWith(p sl.Pattern) (shards int) {
-	for cursor, more := []byte(nil), true; more; more = len(cursor) > 0 {
-		page, next, err := s.ScanPage(s.ctx, p, cursor, 10*bagSize)
-		require.NoError(s.t, err)
-		shards, cursor = shards+min(len(page), 1), next
+// shardsWith counts the shards that have a match, of which no two are equal. It begins a scan at each shard, and
+// one that has none leads to a later shard's first.
+func (s *space) shardsWith(p sl.Pattern) int {
+	firsts := map[string]bool{}
+	for shard := range uint32(sharedShards) {
+		page, _, err := s.ScanPage(s.ctx, p, binary.BigEndian.AppendUint32(nil, shard), 1)
+		if !errors.Is(err, sl.ErrInvalid) { // A bag that is not wide has only its home.
+			require.NoError(s.t, err)
+		}
+		for _, first := range page {
+			firsts[fmt.Sprint(first)] = true
+		}
 	}
-	return shards
+	return len(firsts)
 }
 
 // widen gives the bag of jobs a part on every shard.
