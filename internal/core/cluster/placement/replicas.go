@@ -274,7 +274,7 @@ func (l *layout) improve(isLastResort bool) func(*catalog.Group, Shard, []*node)
 		for i, from := range voters {
 			// If a wide bag's leader goes first, the shard's work and its further copies go with it. That is worth waiting for.
 			leads := from.id == shard.Leader
-			if !from.mayGiveUp(shard) && !(leads && shard.Spread) {
+			if !from.mayGiveUp(shard) && (!leads || !shard.Spread) {
 				continue
 			}
 			others := without(voters, i)
