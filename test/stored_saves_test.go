@@ -237,19 +237,54 @@ func TestAJobThatAdvancesIsNeverParkedForPreemptions(t *testing.T) {
 	s := newSpace(t, nil).saver()
 	s.out(job(1)...)
 	stop := wire.Request{Op: wire.OpRelease, Interrupted: true}
-	for range 2 {
+	for step := range 2 {
 		for range limits.FreeInterruptions + 1 {
 			s.begin(wire.Lease{}).end(stop)
 		}
 		run := s.begin(wire.Lease{})
 		require.EqualValues(t, 1, run.note.Failures)
-		run.saves(nil).release()
+		run.saves(make([]byte, step)).release()
 	}
 	s.begin(wire.Lease{Detached: true, Millis: 1000, Tries: 1}).saves([]byte("before its death"))
 	run := s.begin(wire.Lease{}).resumes([]byte("before its death"))
 	require.Equal(t, wire.Note{Losses: 1, Saved: run.note.Saved}, run.note)
 	run.saves(nil).release()
 	require.Zero(t, s.begin(wire.Lease{}).note.Losses)
+}
+
+func TestAJobThatSavesAndThenKillsItsWorkerIsParked(t *testing.T) {
+	for name, savesAgain := range map[string]bool{"only a run from the start saves": false, "each run saves the same state": true} {
+		t.Run(name, func(t *testing.T) {
+			smallAndLarge(t, func(t *testing.T, s *saver, size int) {
+				state := randomState(size)
+				for deaths := 0; ; deaths++ {
+					counts, err := s.Count(s.ctx, anyJob)
+					require.NoError(t, err)
+					if counts.Parked == 1 {
+						return
+					}
+					require.Less(t, deaths, 5)
+					run := s.begin(wire.Lease{Detached: true, Millis: 1000, Tries: 2})
+					if run.note.Saved == nil || savesAgain {
+						run.saves(state)
+					}
+					require.Eventually(t, func() bool {
+						counts, err := s.Count(s.ctx, anyJob)
+						return err == nil && counts.Claimed == 0
+					}, time.Minute, 50*time.Millisecond)
+				}
+			})
+		})
+	}
+}
+
+func TestAStateThatKillsItsJobIsDroppedThoughEachRunSavesItAgain(t *testing.T) {
+	smallAndLarge(t, func(t *testing.T, s *saver, size int) {
+		state, lease, fail := randomState(size), wire.Lease{Tries: 3}, wire.Request{Op: wire.OpFail}
+		s.begin(lease).saves(state).end(fail)
+		s.begin(lease).resumes(state).saves(state).end(fail)
+		require.Nil(t, s.begin(lease).note.Saved)
+	})
 }
 
 func TestAStateBeyondTheQuotaLeavesTheLastOneWhole(t *testing.T) {

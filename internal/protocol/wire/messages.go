@@ -504,6 +504,8 @@ type Note struct {
 	Interruptions uint32 `msg:"interruptions,omitempty"`
 	// Preemptions counts those of the Failures that were deaths or interruptions, which the job's next save takes back.
 	Preemptions uint32 `msg:"preemptions,omitempty"`
+	// HasStartedOver says that the job's state has been dropped for its last try.
+	HasStartedOver bool `msg:"started_over,omitempty"`
 	// Streak and PassedOver are the Streak and Stamp of the last request that passed the job over.
 	Streak     uint64 `msg:"streak,omitempty"`
 	PassedOver uint64 `msg:"passed_over,omitempty"`

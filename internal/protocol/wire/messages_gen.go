@@ -1120,8 +1120,8 @@ func (z *Lease) Msgsize() (s int) {
 func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
 	_ = zb0001Mask
 	if z.Index == 0 {
 		zb0001Len--
@@ -1143,44 +1143,48 @@ func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Streak == 0 {
+	if z.HasStartedOver == false {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.PassedOver == 0 {
+	if z.Streak == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Saved == nil {
+	if z.PassedOver == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Copies == 0 {
+	if z.Saved == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.IsSecondCopy == false {
+	if z.Copies == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Group == 0 {
+	if z.IsSecondCopy == false {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.GroupShard == 0 {
+	if z.Group == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.GroupSpace == 0 {
+	if z.GroupShard == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.AllowParked == false {
+	if z.GroupSpace == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.AllowParked == false {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -1213,16 +1217,21 @@ func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint32(o, z.Preemptions)
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "started_over"
+			o = append(o, 0xac, 0x73, 0x74, 0x61, 0x72, 0x74, 0x65, 0x64, 0x5f, 0x6f, 0x76, 0x65, 0x72)
+			o = msgp.AppendBool(o, z.HasStartedOver)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "streak"
 			o = append(o, 0xa6, 0x73, 0x74, 0x72, 0x65, 0x61, 0x6b)
 			o = msgp.AppendUint64(o, z.Streak)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "passed_over"
 			o = append(o, 0xab, 0x70, 0x61, 0x73, 0x73, 0x65, 0x64, 0x5f, 0x6f, 0x76, 0x65, 0x72)
 			o = msgp.AppendUint64(o, z.PassedOver)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "saved"
 			o = append(o, 0xa5, 0x73, 0x61, 0x76, 0x65, 0x64)
 			if z.Saved == nil {
@@ -1235,32 +1244,32 @@ func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "cp"
 			o = append(o, 0xa2, 0x63, 0x70)
 			o = msgp.AppendUint32(o, z.Copies)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "second_copy"
 			o = append(o, 0xab, 0x73, 0x65, 0x63, 0x6f, 0x6e, 0x64, 0x5f, 0x63, 0x6f, 0x70, 0x79)
 			o = msgp.AppendBool(o, z.IsSecondCopy)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "g"
 			o = append(o, 0xa1, 0x67)
 			o = msgp.AppendUint64(o, z.Group)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "gs"
 			o = append(o, 0xa2, 0x67, 0x73)
 			o = msgp.AppendUint32(o, z.GroupShard)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "gn"
 			o = append(o, 0xa2, 0x67, 0x6e)
 			o = msgp.AppendUint64(o, z.GroupSpace)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "gp"
 			o = append(o, 0xa2, 0x67, 0x70)
 			o = msgp.AppendBool(o, z.AllowParked)
@@ -1321,6 +1330,12 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Preemptions, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Preemptions")
+				return
+			}
+		case "started_over":
+			z.HasStartedOver, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasStartedOver")
 				return
 			}
 		case "streak":
@@ -1402,7 +1417,7 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Note) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint32Size + 9 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.Uint32Size + 14 + msgp.Uint32Size + 12 + msgp.Uint32Size + 7 + msgp.Uint64Size + 12 + msgp.Uint64Size + 6
+	s = 3 + 6 + msgp.Uint32Size + 9 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.Uint32Size + 14 + msgp.Uint32Size + 12 + msgp.Uint32Size + 13 + msgp.BoolSize + 7 + msgp.Uint64Size + 12 + msgp.Uint64Size + 6
 	if z.Saved == nil {
 		s += msgp.NilSize
 	} else {

@@ -42,6 +42,10 @@ type Saved struct {
 	Serial uint64 `msg:"s,omitempty"`
 	// Kept counts the values that the job's runs had sealed before this save.
 	Kept uint32 `msg:"k,omitempty"`
+	// Sum is the CRC-32 of an inline state.
+	Sum uint32 `msg:"c,omitempty"`
+	// HasAdvanced says that a save under the present claim has changed the state.
+	HasAdvanced bool `msg:"a,omitempty"`
 }
 
 // IsPut reports whether the state is a large value.

@@ -175,7 +175,7 @@ func (m *Machine) expire(charged, orphans []uint64) {
 	for _, secret := range orphans {
 		switch claim := m.claims.get(secret); {
 		case claim == nil:
-		case claim.Lease().Shared, claim.HasSaved(): // Any of the worker's jobs may have killed it, or this one has advanced.
+		case claim.Lease().Shared, claim.hasAdvanced(): // Any of the worker's jobs may have killed it, or this one has advanced.
 			note := claim.Note()
 			note.Losses++
 			m.handBackAhead(claim, note, 0)
@@ -201,9 +201,10 @@ func (m *Machine) failTry(claim *Claim, reason string, delayMillis uint64, tries
 		note.Error = reason // only a parked job's error is ever shown
 		return m.park(claim, note)
 	}
-	if note.Failures+1 == tries && note.Saved != nil && !claim.HasSaved() { // The state may be what kills the job.
+	// The state may be what kills the job. It goes only once, since the saves of a run from the start take back deaths.
+	if note.Failures+1 == tries && note.Saved != nil && !claim.hasAdvanced() && !note.HasStartedOver {
 		m.endCopyOf(claim)
-		note.Saved = nil
+		note.Saved, note.HasStartedOver = nil, true
 	}
 	note.Error = ""
 	m.handBackAhead(claim, note, delayMillis)

@@ -53,10 +53,11 @@ func (m *Machine) storeSave(space uint64, save *command.Save) (refusal command.S
 		for _, p := range sealed {
 			state.Sealed = append(state.Sealed, m.storeForSave(p))
 		}
-		m.beforeSave(claim, &note)
 		note.Saved = m.saves.Replace(space, note.Saved, &state)
-		note.Failures -= note.Preemptions
-		note.Losses, note.Interruptions, note.Preemptions = 0, 0, 0
+		if m.beforeSave(claim, &note); note.Saved.HasAdvanced {
+			note.Failures -= note.Preemptions
+			note.Losses, note.Interruptions, note.Preemptions = 0, 0, 0
+		}
 		m.replaceNote(holder, note)
 		return 0
 	}
@@ -118,11 +119,14 @@ func (m *Machine) WaitingRunTimes(bag store.BagKey) command.Histogram { return m
 // HasSaved reports whether the job's last save was made under this claim.
 func (c *Claim) HasSaved() bool { return c.Saved() != nil && c.Saved().Serial > 0 }
 
+// hasAdvanced reports whether a save under this claim has changed the job's state. Many programs save again what they have loaded.
+func (c *Claim) hasAdvanced() bool { return c.Saved() != nil && c.Saved().HasAdvanced }
+
 // betweenClaims returns a note whose next claim counts its saves from the start.
 func betweenClaims(note wire.Note) wire.Note {
 	if note.Saved != nil && note.Saved.Serial > 0 {
 		note.Saved = new(*note.Saved)
-		note.Saved.Serial = 0
+		note.Saved.Serial, note.Saved.HasAdvanced = 0, false
 	}
 	return note
 }

@@ -216,7 +216,7 @@ func (m *Machine) beforeSave(claim *Claim, note *wire.Note) {
 	}
 	before := m.copies.Of(claim.Secret())
 	pair := before
-	if pair.HasSaved = claim.IsCopy(); pair.IsOutOfTries && note.Preemptions > 0 { // The save takes those tries back.
+	if pair.HasSaved = claim.IsCopy(); pair.IsOutOfTries && note.Preemptions > 0 && note.Saved.HasAdvanced { // The save takes those tries back.
 		pair.IsOutOfTries, note.Error = false, ""
 	}
 	if pair != before {

@@ -13,6 +13,7 @@ package saves
 import (
 	"bytes"
 	"encoding/binary"
+	"hash/crc32"
 	"math"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -90,8 +91,9 @@ func (b *Book) Replace(space uint64, last *wire.Saved, state *State) *wire.Saved
 		next.Size, next.Hash = v.Value.Size, bytes.Clone(v.Value.Hash)
 		next.Space, next.Home, next.Put = v.Space, v.Value.Shard, v.Value.Serial
 	} else {
-		record = wire.PieceTuple(state.Inline)
+		record, next.Sum = wire.PieceTuple(state.Inline), crc32.ChecksumIEEE(state.Inline)
 	}
+	next.HasAdvanced = last == nil || last.HasAdvanced || last.Size != next.Size || last.Sum != next.Sum || !bytes.Equal(last.Hash, next.Hash)
 	if last != nil && (last.IsPut() || next.IsPut()) {
 		b.shard.DeleteValues(b.removeState(space, last))
 		last = nil
