@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+
+	"github.com/shardline/shardline/internal/sys/early"
 )
 
 // runUnderInit is for a command that is process 1 of a container, or adopts orphans in its place. Every orphan becomes its child, and stays a zombie
@@ -23,6 +25,9 @@ func runUnderInit(ctx context.Context) error {
 	}
 	if err := ctx.Err(); err != nil { // a signal came before those were caught
 		return err
+	}
+	if len(early.Notices()) > 0 { // so did a notice
+		return nil
 	}
 	child, err := os.StartProcess(program, os.Args, &os.ProcAttr{Files: []*os.File{os.Stdin, os.Stdout, os.Stderr}})
 	if err != nil {

@@ -4,13 +4,13 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/signal"
 	"strings"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shardline/shardline/internal/sys/early"
 	"github.com/shardline/shardline/internal/tools/worker"
 	"github.com/shardline/shardline/internal/tools/worker/cloud"
 )
@@ -44,8 +44,7 @@ func (n *noticeFlags) follow(c *worker.Config) (draining context.Context, drain 
 	if n.stopAfter > 0 {
 		time.AfterFunc(n.stopAfter, drain)
 	}
-	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, syscall.SIGUSR1)
+	signals := early.Notices()
 	go func() { <-signals; drain() }()
 	if n.watcher == nil {
 		return draining, drain

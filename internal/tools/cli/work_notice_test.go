@@ -1,9 +1,12 @@
 package cli_test
 
 import (
+	"bufio"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -25,6 +28,7 @@ func TestNoticeOfPreemption(t *testing.T) {
 		"a job finds the file":          jobFindsTheNoticeFile,
 		"a program exits on its signal": programExitsOnItsNoticeSignal,
 		"a child dies of its signal":    childDiesOfItsNoticeSignal,
+		"notice during the start":       noticeDuringTheStart,
 		"bad flags":                     badNoticeFlags,
 	})
 }
@@ -51,6 +55,19 @@ func jobEndsWithinItsGrace(s *shell) {
 	require.Contains(s, worker.exits(0), "2 jobs finished")
 	s.counts(jobs, 1, 0, 0)
 	s.counts(`("rest", ?int)`, 2, 0, 0)
+}
+
+func noticeDuringTheStart(s *shell) {
+	worker := s.command(clustertest.Binary(s), "work", jobs, "--timeout", "20s", "--", "true")
+	trace, writer, err := os.Pipe()
+	require.NoError(s, err)
+	defer trace.Close()
+	worker.Env, worker.Stderr = append(worker.Env, "GODEBUG=inittrace=1"), writer
+	worker.start()
+	require.NoError(s, writer.Close())
+	for lines := bufio.NewScanner(trace); lines.Scan() && !strings.Contains(lines.Text(), "topology/catalog"); {
+	}
+	worker.signal(syscall.SIGUSR1).exits(0)
 }
 
 func jobOutlastsItsGrace(s *shell) {
