@@ -106,8 +106,17 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 	each(func(m surveyed) bool { return m.condition != nil && m.Damaged > 0 },
 		"Found damaged data, and copies those shards from the other replicas: %s. Check its disk, and that all of its folder is mounted. "+
 			"If this lasts, start the missing nodes; a shard that has no sound copy left needs a backup.")
-	each(func(m surveyed) bool { return m.condition != nil && m.DiskFull },
-		"Disk nearly full: %s. New tuples are refused on its shards until tuples are taken, a space is dropped or the disk grows.")
+	isFull := func(m surveyed) bool { return m.condition != nil && m.DiskFull }
+	isLeaving := func(m surveyed) bool {
+		return slices.ContainsFunc(state.Groups, func(g catalog.Group) bool { return slices.Contains(g.Leaving, m.Member.ID) })
+	}
+	each(func(m surveyed) bool { return isFull(m) && isLeaving(m) },
+		"Disk nearly full: %s. Its replicas are moving to nodes with room, and each shard takes new tuples again once it has left.")
+	each(func(m surveyed) bool { return isFull(m) && !isLeaving(m) && state.Holding(m.Member.ID) > 0 },
+		"Disk nearly full: %s. New tuples are refused on its shards, and no other node can take them now. "+
+			"Add a node with room, to which they then move, or else take tuples out, drop a space or free room on the disk.")
+	each(func(m surveyed) bool { return isFull(m) && !isLeaving(m) && state.Holding(m.Member.ID) == 0 },
+		"Disk nearly full: %s. It holds no replica, so nothing waits for it. Free room on the disk, and replicas move back.")
 	each(func(m surveyed) bool { return m.condition != nil && m.Unstored > 0 },
 		"Its disk has no room for the copy of a shard, which so has one replica less and survives fewer failures: %s. "+
 			"Free or add room there or take tuples out, or else add another node and run `shardline node drain ADDR`.")

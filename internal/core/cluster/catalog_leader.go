@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/cluster/envelope"
+	"github.com/shardline/shardline/internal/core/cluster/placement"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -82,6 +83,7 @@ type reportingMember struct {
 	newSince time.Duration
 	// sound is set if all its replicas vote and have their data.
 	sound, diskFull bool
+	room            placement.Room
 	crowds          []topology.Crowd
 	// leads is set if it leads some group and means to go on.
 	leads bool
@@ -99,6 +101,7 @@ type groupReport struct {
 	leader       NodeID
 	term, serial uint64
 	load         float64
+	bytes        int64
 	isSpread     bool
 	heard        time.Duration
 	ledSince     time.Duration
@@ -222,6 +225,12 @@ func (o *catalogLeadership) hear(from NodeID, m *report) {
 	}
 	for _, led := range m.LedGroups {
 		o.noteLeader(from, led, slices.Contains(m.Spread, led.Group))
+	}
+	a.room = placement.Room{Spare: m.Spare, Reserve: m.Reserve}
+	for _, size := range m.Sizes {
+		if group := &o.groups[size.Group]; group.leader == from {
+			group.bytes = size.Bytes
+		}
 	}
 	for _, settle := range m.Settles {
 		// A deposed leader's members may match the catalog's only because it has missed their changes.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/cluster/envelope"
 	"github.com/shardline/shardline/internal/core/cluster/folder"
-	"github.com/shardline/shardline/internal/core/cluster/liveness"
+	"github.com/shardline/shardline/internal/core/cluster/placement"
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
@@ -30,6 +30,8 @@ type diskWatch struct {
 	nextCheck time.Duration
 	// roomAt is when the disk last had its reserve without any replaced tables.
 	roomAt time.Duration
+	// room is zero until the disk has been measured.
+	room placement.Room
 	// lack is how many bytes a full disk must gain before it has room again.
 	lack uint64
 	// tidied is set once data that was set aside has been removed.
@@ -60,8 +62,9 @@ func (c *Cluster) watchDisk() {
 	var yielded []string
 	var usageErr, tidyErr, yieldErr error
 	var borrowed store.Borrowed
-	wasFull := c.disk.full
+	wasFull, sizes := c.disk.full, c.dueSizes()
 	c.env.Go(func() {
+		c.measureSizes(sizes)
 		if yield {
 			yielded, yieldErr = c.yieldOlderCopies()
 		}
@@ -77,6 +80,7 @@ func (c *Cluster) watchDisk() {
 		}
 	}, func() {
 		c.disk.checking, c.disk.tidied = false, c.disk.tidied || tidy
+		c.noteSizes(sizes)
 		if len(yielded) > 0 || yieldErr != nil {
 			c.log.Warn("the disk is short of room, so the copies of this node's older data are deleted", "dirs", yielded, "error", yieldErr)
 		}
@@ -135,7 +139,9 @@ func (c *Cluster) noteDiskUsage(disks []vfs.DiskUsage, borrowed store.Borrowed) 
 	}
 	c.disk.freeBytes = usage.AvailBytes
 	reserve := store.DiskReserve(usage.TotalBytes)
-	enough := reserve + reserve/4
+	enough, wasShort := reserve+reserve/4, c.disk.room.Short()
+	c.disk.room = placement.Room{Spare: store.SpareBytes(usage), Reserve: int64(reserve)}
+	c.copy.urgent = c.copy.urgent || c.disk.room.Short() != wasShort
 	switch {
 	case !c.disk.full && usage.AvailBytes < reserve:
 		c.disk.full = true
@@ -155,46 +161,6 @@ func (c *Cluster) DiskLack() uint64 { return c.disk.lack }
 // WarnOfJobsTakenBack logs that so many jobs must give up their values for this node's disk.
 func (c *Cluster) WarnOfJobsTakenBack(jobs int) {
 	c.log.Warn("the disk is full of unfinished jobs' values, so the youngest jobs are taken back; run fewer at once, or add room", "jobs", jobs)
-}
-
-// DiskFull reports whether some live replica of a shard led here is near a full disk.
-func (c *Cluster) DiskFull(shard uint32) bool {
-	return c.disk.full || c.hasFullVoter(shard, func(*liveness.Peer) bool { return true })
-}
-
-// OutOfRoom reports whether some live replica of a shard led here is in the last bytes of its disk. A follower
-// that went on past them could write no checkpoint, and so would never apply the entries that free its disk.
-func (c *Cluster) OutOfRoom(shard uint32) bool {
-	return c.engine.OutOfRoom() || c.hasFullVoter(shard, c.peers.SaysOutOfRoom)
-}
-
-// MajorityOutOfRoom reports whether a shard led here has no majority without the replicas that are in the last bytes of their disks.
-func (c *Cluster) MajorityOutOfRoom(shard uint32) bool {
-	if !c.OutOfRoom(shard) {
-		return false
-	}
-	voters, withRoom := c.state.Groups[shard].Voters, 0
-	for _, id := range voters {
-		if c.isUpWithRoom(NodeID(id)) {
-			withRoom++
-		}
-	}
-	return withRoom <= len(voters)/2
-}
-
-func (c *Cluster) isUpWithRoom(node NodeID) bool {
-	if node == c.me.ID {
-		return !c.engine.OutOfRoom()
-	}
-	p := c.peers.Find(node)
-	return p != nil && !p.Down && !c.peers.SaysOutOfRoom(p)
-}
-
-func (c *Cluster) hasFullVoter(shard uint32, test func(*liveness.Peer) bool) bool {
-	return c.peers.AnyDiskFull() && slices.ContainsFunc(c.state.Groups[shard].Voters, func(id uint64) bool {
-		p := c.peers.Find(NodeID(id))
-		return p != nil && p.Watched && p.DiskFull && !p.Down && test(p)
-	})
 }
 
 // tellIfOutOfRoom follows each heartbeat.

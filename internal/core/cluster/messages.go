@@ -6,7 +6,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple leadership ledGroup cursor crowd relocation
+//msgp:tuple leadership ledGroup groupSize cursor crowd relocation
 
 // hello comes from a node that has not joined.
 type hello struct {
@@ -51,6 +51,12 @@ type ledGroup struct {
 	Voters, Learners, Copying []uint64
 }
 
+// groupSize is about what a replica of a group takes on a disk.
+type groupSize struct {
+	Group uint32
+	Bytes int64
+}
+
 // cursor is a place in the stream of leaderships that one catalog leader has learned.
 type cursor struct {
 	Term, Serial uint64
@@ -78,6 +84,9 @@ type report struct {
 	Damaged, Newcomer bool
 	// OnlySlow says that the sender is Unsteady for no other reason than that, so its replicas are sound.
 	OnlySlow bool
+	// Spare and Reserve are the sender's placement.Room, and Sizes are those of its LedGroups. Release 0.5 skips them.
+	Spare, Reserve int64       `msg:",omitempty"`
+	Sizes          []groupSize `msg:",omitempty"`
 }
 
 // crowd and relocation are as in package topology.

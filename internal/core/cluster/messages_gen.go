@@ -578,6 +578,48 @@ func (z cursor) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z groupSize) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.Group)
+	o = msgp.AppendInt64(o, z.Bytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *groupSize) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Group, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bytes")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z groupSize) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *hello) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 7
@@ -1380,12 +1422,16 @@ func (z *relocation) Msgsize() (s int) {
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(16)
-	var zb0001Mask uint16 /* 16 bits */
+	zb0001Len := uint32(19)
+	var zb0001Mask uint32 /* 19 bits */
 	_ = zb0001Mask
 	if z.Spread == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Sizes == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1468,6 +1514,23 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "OnlySlow"
 		o = append(o, 0xa8, 0x4f, 0x6e, 0x6c, 0x79, 0x53, 0x6c, 0x6f, 0x77)
 		o = msgp.AppendBool(o, z.OnlySlow)
+		// string "Spare"
+		o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x72, 0x65)
+		o = msgp.AppendInt64(o, z.Spare)
+		// string "Reserve"
+		o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x65, 0x72, 0x76, 0x65)
+		o = msgp.AppendInt64(o, z.Reserve)
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "Sizes"
+			o = append(o, 0xa5, 0x53, 0x69, 0x7a, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Sizes)))
+			for za0005 := range z.Sizes {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint32(o, z.Sizes[za0005].Group)
+				o = msgp.AppendInt64(o, z.Sizes[za0005].Bytes)
+			}
+		}
 	}
 	return
 }
@@ -1668,6 +1731,52 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "OnlySlow")
 				return
 			}
+		case "Spare":
+			z.Spare, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spare")
+				return
+			}
+		case "Reserve":
+			z.Reserve, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reserve")
+				return
+			}
+		case "Sizes":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sizes")
+				return
+			}
+			if cap(z.Sizes) >= int(zb0008) {
+				z.Sizes = (z.Sizes)[:zb0008]
+			} else {
+				z.Sizes = make([]groupSize, zb0008)
+			}
+			for za0005 := range z.Sizes {
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sizes", za0005)
+					return
+				}
+				if zb0009 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0009}
+					return
+				}
+				z.Sizes[za0005].Group, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sizes", za0005, "Group")
+					return
+				}
+				z.Sizes[za0005].Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sizes", za0005, "Bytes")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1690,7 +1799,7 @@ func (z *report) Msgsize() (s int) {
 	for za0003 := range z.Settles {
 		s += z.Settles[za0003].Msgsize()
 	}
-	s += 9 + msgp.Uint32Size + 7 + msgp.Uint32Size + 7 + msgp.ArrayHeaderSize + (len(z.Crowds) * (17 + msgp.Uint16Size + msgp.IntSize)) + 11 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 9 + msgp.BoolSize
+	s += 9 + msgp.Uint32Size + 7 + msgp.Uint32Size + 7 + msgp.ArrayHeaderSize + (len(z.Crowds) * (17 + msgp.Uint16Size + msgp.IntSize)) + 11 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 6 + msgp.Int64Size + 8 + msgp.Int64Size + 6 + msgp.ArrayHeaderSize + (len(z.Sizes) * (13 + msgp.Uint32Size + msgp.Int64Size))
 	return
 }
 

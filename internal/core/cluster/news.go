@@ -242,6 +242,7 @@ func (c *Cluster) tickNews() {
 			LedGroups: c.ledGroups(false), Spread: c.spreadGroups(), Settles: c.settles(),
 			Supports: c.supports(), Marked: c.me.Marked, Crowds: c.reportedCrowds(), Relocating: c.census.Changing,
 			Damaged: len(c.host.Damaged()) > 0, Newcomer: c.isNewcomer(),
+			Spare: c.disk.room.Spare, Reserve: c.disk.room.Reserve, Sizes: c.ledSizes(),
 		})
 	}
 }

@@ -28,10 +28,18 @@ const (
 type planner struct {
 	running              bool
 	next, nextForClients time.Duration
-	// Replicas are planned again only when one of these has changed.
+	// Replicas are planned again when one of these has changed, and now and then for the sizes of shards and disks.
 	idleVersion uint64
 	idleHealth  map[uint64]placement.Health
 	idleShards  []placement.Shard
+	idleAt      time.Duration
+}
+
+// isAlike overlooks changes of the free space, which never rests, unless they cross a mark.
+func isAlike(a, b placement.Health) bool {
+	isRoomAlike := a.Room.Short() == b.Room.Short() && a.Room.Fits(0) == b.Room.Fits(0)
+	a.Room = b.Room
+	return isRoomAlike && a == b
 }
 
 func (g *groupReport) isBusy() bool { return g.load >= placement.BusyLoad && !g.isSpread }
@@ -52,8 +60,8 @@ func (o *catalogLeadership) tick() {
 	}
 	p.running, p.next = true, c.awake+c.scaled(planGap, planGapPerMember)
 	state, health, shards := c.state, o.health(), o.shards()
-	planReplicas := state.Version != p.idleVersion || !maps.Equal(health, p.idleHealth) ||
-		!slices.EqualFunc(shards, p.idleShards, func(a, b placement.Shard) bool { return a.Silent == b.Silent })
+	planReplicas := state.Version != p.idleVersion || c.awake-p.idleAt >= sizesGap || !maps.EqualFunc(health, p.idleHealth, isAlike) ||
+		!slices.EqualFunc(shards, p.idleShards, func(a, b placement.Shard) bool { return a.Silent == b.Silent && (a.Bytes == 0) == (b.Bytes == 0) })
 	gateways := o.gateways(health)
 	var relocations map[string][]topology.Relocation
 	var changes []catalog.Change
@@ -74,8 +82,8 @@ func (o *catalogLeadership) tick() {
 		if c.catalogLeadership() != o {
 			return
 		}
-		if len(changes) == 0 {
-			p.idleVersion, p.idleHealth, p.idleShards = state.Version, health, shards
+		if planReplicas && len(changes) == 0 {
+			p.idleVersion, p.idleHealth, p.idleShards, p.idleAt = state.Version, health, shards, c.awake
 		}
 		// A plan counts moves that the catalog shows, so it must not pile on one that it does not show yet.
 		if !slices.ContainsFunc(slices.Concat(o.queued, o.proposed), func(p pendingChange) bool { return p.change.Kind == catalog.Retarget }) {
@@ -102,7 +110,7 @@ func (o *catalogLeadership) health() map[uint64]placement.Health {
 		}
 		up := o.isUp(id)
 		health[member.ID] = placement.Health{
-			Up: up, Steady: up && c.awake-a.steadySince >= steadyTime, DiskFull: a.diskFull,
+			Up: up, Steady: up && c.awake-a.steadySince >= steadyTime, DiskFull: a.diskFull, Room: a.room,
 			Away: c.awake-a.heard > awayTime,
 			Lost: c.awake-a.heard > c.config.RebuildAfter+missedReports*c.reportGap(),
 		}
@@ -120,7 +128,7 @@ func (o *catalogLeadership) shards() []placement.Shard {
 	shards := make([]placement.Shard, len(o.groups))
 	for i, group := range o.groups {
 		shards[i] = placement.Shard{Leader: uint64(group.leader), Load: group.load, Pinned: o.c.awake < group.pinnedUntil, Level: group.isLevel, Spread: group.isSpread}
-		shards[i].Silent, shards[i].LedSince = o.isSilent(&group), group.ledSince
+		shards[i].Silent, shards[i].LedSince, shards[i].Bytes = o.isSilent(&group), group.ledSince, group.bytes
 		if group.heir != 0 && shards[i].Pinned {
 			shards[i].Leader = uint64(group.heir)
 		}

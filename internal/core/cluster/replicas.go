@@ -45,6 +45,10 @@ type replica struct {
 	informed, reading bool
 	courtship         courtship
 
+	// bytes is the group's size on the disk as of sizedAt, and is zero until it has been measured.
+	bytes   int64
+	sizedAt time.Duration
+
 	load float64
 	// These are the shares of commands and load that wide bags have spread here.
 	spreadCommands uint64

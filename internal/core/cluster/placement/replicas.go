@@ -18,6 +18,7 @@ type Health struct {
 	// Steady members have been up for long enough to be handed leaderships.
 	Steady   bool
 	DiskFull bool
+	Room     Room
 }
 
 // Bounds on the moves in progress, so that copying never crowds out requests.
@@ -36,8 +37,10 @@ type node struct {
 	id         uint64
 	host, zone int // numbered from 1; zone 0 is none
 	// keeps is false if the node's replicas must go, and takes if it can be given none.
-	keeps, takes      bool
-	up, away          bool
+	keeps, takes   bool
+	up, away, full bool
+	// room is what will be left once the moves that are under way or planned have ended.
+	room              Room
 	replicas          int
 	arriving, leaving int
 	// givenUp counts the replicas of working shards that this plan moves away.
@@ -66,7 +69,7 @@ func newLayout(members []catalog.Member, health func(id uint64) Health) *layout 
 		host, _, _ := net.SplitHostPort(member.Addr) // an odd address counts as the unnamed host
 		n := &node{
 			id: member.ID, host: number(host), zone: number(member.Zone), up: h.Up, away: h.Away || h.Lost,
-			keeps: member.Stores() && !h.Lost, takes: member.Stores() && h.Up && !h.DiskFull,
+			keeps: member.Stores() && !h.Lost, takes: member.Stores() && h.Up && !h.DiskFull, full: h.DiskFull, room: h.Room,
 		}
 		l.nodes, l.byID[n.id] = append(l.nodes, n), n
 	}
@@ -90,8 +93,13 @@ func (n *node) crowding(others []*node) (score int) {
 // emptiest. Ties go to the first, which keeps the same nodes together in many
 // groups, and so keeps each node's number of peers small.
 func (l *layout) best(others []*node, except *node) (best *node, crowding int) {
+	return l.bestOf(others, func(n *node) bool { return n != except })
+}
+
+// bestOf is best among the admitted nodes.
+func (l *layout) bestOf(others []*node, admits func(*node) bool) (best *node, crowding int) {
 	for _, n := range l.nodes {
-		if !n.takes || n == except || best != nil && crowding == 0 && n.replicas >= best.replicas || slices.Contains(others, n) {
+		if !n.takes || best != nil && crowding == 0 && n.replicas >= best.replicas || slices.Contains(others, n) || !admits(n) {
 			continue
 		}
 		if c := n.crowding(others); best == nil || c < crowding || c == crowding && n.replicas < best.replicas {
@@ -121,8 +129,8 @@ func Initial(members []catalog.Member, groups, replicas int) [][]uint64 {
 }
 
 // MoveReplicas returns the Retarget changes to make now. It first gives groups the wanted number of
-// voters, and replaces those that must go. Then, in groups that are whole and at rest, quietest first, it
-// separates replicas that share a zone or host and evens out the nodes' counts. Each
+// voters, and replaces those that must go. Then, in groups that are whole and at rest, it takes replicas off disks that are
+// short of room. Last, quietest first, it separates replicas that share a zone or host and evens out the nodes' counts. Each
 // such move lowers the crowding or the spread of counts, so the moves come to an end.
 func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shard) []catalog.Change {
 	l := newLayout(s.Members, health)
@@ -130,7 +138,7 @@ func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shar
 	order := make([]int, len(s.Groups))
 	for g := range s.Groups {
 		order[g] = g
-		l.count(&s.Groups[g], shards[g].Silent)
+		l.count(&s.Groups[g], shards[g])
 	}
 	if changes, lacking := l.replicate(s); lacking {
 		return changes
@@ -159,7 +167,7 @@ func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shar
 			retarget(g, voters)
 		}
 	}
-	moveEach := func(choose func(*catalog.Group, Shard, []*node) (int, *node)) {
+	moveEach := func(order []int, choose func(*catalog.Group, Shard, []*node) (int, *node)) {
 		for _, g := range order {
 			if !mayMove(g) {
 				continue
@@ -175,6 +183,8 @@ func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shar
 			}
 			voters[place].replicas--
 			voters[place].leaving++
+			voters[place].expect(-shards[g].Bytes)
+			to.expect(shards[g].Bytes)
 			to.replicas++
 			to.arriving++
 			ids := slices.Clone(group.Voters)
@@ -182,11 +192,12 @@ func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shar
 			retarget(g, ids)
 		}
 	}
-	moveEach(l.repair)
-	moveEach(l.relieve)
-	moveEach(l.improve(false))
+	moveEach(order, l.repair)
+	moveEach(order, l.relieve)
+	moveEach(largestFirst(order, shards), l.makeRoom)
+	moveEach(order, l.improve(false))
 	if len(changes) == 0 && !hasMoves(s, shards) {
-		moveEach(l.improve(true))
+		moveEach(order, l.improve(true))
 	}
 	return changes
 }
@@ -204,8 +215,9 @@ func hasMoves(s *catalog.State, shards []Shard) bool {
 // count adds a group to the nodes' counts. The catalog does not say which voter of
 // a moving group is the new one, so all are counted as receiving. A move that is likely to wait for
 // the majority of its group takes no place from those that can go on.
-func (l *layout) count(group *catalog.Group, silent bool) {
-	underWay := group.Moving() && !silent && l.haveMajority(group, group.SettledOn)
+func (l *layout) count(group *catalog.Group, shard Shard) {
+	underWay := group.Moving() && !shard.Silent && l.haveMajority(group, group.SettledOn)
+	l.expectMove(group, shard.Bytes, underWay)
 	for _, n := range l.lookUp(group.Voters) {
 		n.replicas++
 		if underWay {
@@ -240,12 +252,17 @@ func (l *layout) lookUp(ids []uint64) []*node {
 
 func without(nodes []*node, place int) []*node { return slices.Concat(nodes[:place], nodes[place+1:]) }
 
-func (l *layout) repair(_ *catalog.Group, _ Shard, voters []*node) (place int, to *node) {
+// repair prefers a node with room to spare, but any that takes the replica is better than none.
+func (l *layout) repair(_ *catalog.Group, shard Shard, voters []*node) (place int, to *node) {
 	place = slices.IndexFunc(voters, func(n *node) bool { return !n.keeps })
 	if place < 0 {
 		return 0, nil
 	}
-	to, _ = l.best(without(voters, place), voters[place])
+	others := without(voters, place)
+	to, crowding := l.best(others, voters[place])
+	if roomy, c := l.bestOf(others, func(n *node) bool { return n.mayFit(shard) }); roomy != nil && c <= crowding {
+		to = roomy
+	}
 	return place, to
 }
 
@@ -264,10 +281,14 @@ func (l *layout) relieve(group *catalog.Group, _ Shard, voters []*node) (place i
 	return 0, nil
 }
 
+func isAtRest(group *catalog.Group, voters []*node) bool {
+	return !group.Moving() && !slices.ContainsFunc(voters, func(n *node) bool { return !n.up })
+}
+
 // improve moves a leader's replica for the counts' sake only if its hand-over evens out the leaderships, or as a last resort.
 func (l *layout) improve(isLastResort bool) func(*catalog.Group, Shard, []*node) (int, *node) {
 	return func(group *catalog.Group, shard Shard, voters []*node) (place int, to *node) {
-		if group.Moving() || slices.ContainsFunc(voters, func(n *node) bool { return !n.up }) {
+		if !isAtRest(group, voters) {
 			return 0, nil
 		}
 		bestRelief, bestGap := 0, 1
@@ -278,7 +299,7 @@ func (l *layout) improve(isLastResort bool) func(*catalog.Group, Shard, []*node)
 				continue
 			}
 			others := without(voters, i)
-			candidate, crowding := l.best(others, from)
+			candidate, crowding := l.bestOf(others, func(n *node) bool { return n != from && n.mayShare(from, shard) })
 			if candidate == nil {
 				continue
 			}

@@ -37,7 +37,7 @@ func (l *layout) complete(voters []uint64, replicas int) []uint64 {
 func Replicate(s *catalog.State, health func(id uint64) Health) []catalog.Change {
 	l := newLayout(s.Members, health)
 	for g := range s.Groups {
-		l.count(&s.Groups[g], true)
+		l.count(&s.Groups[g], Shard{Silent: true})
 	}
 	changes, _ := l.replicate(s)
 	return changes

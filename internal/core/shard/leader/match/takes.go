@@ -260,7 +260,7 @@ func (l *Leader) SecretFor(c *Call) uint64 {
 // Stock guesses how many more takes like c would find a match. c was granted held, which may be nil.
 func (l *Leader) Stock(c *Call, held *Reservation) uint64 {
 	g := c.group
-	if c.IfNone != command.Once || held == nil && !c.isAhead() || g == nil || g.takers.Len() > 0 || g.free.Exhausted() {
+	if c.IfNone != command.Once || held == nil && !c.isAhead() || g == nil || g.takers.Len() > 0 || g.free.Exhausted() || c.Lease != nil && l.hidesJobs() {
 		return 0
 	}
 	bag := g.Bag

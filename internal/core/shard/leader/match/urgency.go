@@ -45,6 +45,10 @@ func (l *Leader) CheckUrgencies() {
 	})
 }
 
+// hidesJobs reports whether gateways are told that the shard has no jobs, because it could not store their results.
+// They then send workers to other shards. A claim that finds none there still gets these, by a reservation.
+func (l *Leader) hidesJobs() bool { return l.DiskFull(l.Shard) }
+
 func (l *Leader) urgency(c *Call) (answer command.Answer, ready bool) {
 	g, budget := c.group, kernel.SearchBudget
 	switch {
@@ -64,6 +68,9 @@ func (l *Leader) urgency(c *Call) (answer command.Answer, ready bool) {
 		}
 	} else {
 		answer.Stock = l.Store.Bag(g.Bag).Live
+	}
+	if answer.Outcome.Priority == 0 && l.hidesJobs() {
+		answer.Stock = 0
 	}
 	return answer, answer.Outcome.Priority > 0 || supply.Known > 0 || command.IsFarFrom(answer.Stock, supply.Jobs)
 }
