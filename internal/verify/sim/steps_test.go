@@ -144,6 +144,7 @@ func TestARepeatOfANamedStepGetsTheSameCountAtAnyNode(t *testing.T) {
 		w.spread("bag0", 24)
 		step := wire.Request{Op: wire.OpMove, Space: w.space, Pattern: encode("bag0", tuple.Int), ToPriority: new(uint8(1)), Max: 100, Walk: true}
 		step.Cursor, step.Name = w.operator.must(w.task, step).Cursor, w.newName()
+		w.leaveNoRoomForMoves()
 		full := w.servers[4]
 		full.Disk.NearlyFull++
 		w.task.Sleep(5*time.Second, 5*time.Second)

@@ -177,6 +177,7 @@ func TestACancelRemovesTheJobsOfLiveShardsWhileOthersAreDown(t *testing.T) {
 func TestANamedOutPassesOverAFullHomeAndIsStoredOnce(t *testing.T) {
 	playWideScript(t, 5, []string{"member"}, func(w *wideScript) {
 		const outs, size = 12, 9000
+		w.leaveNoRoomForMoves()
 		full := w.servers[0].node.Cluster().View().Replicas(w.homeOf("member"))[0]
 		for _, v := range w.servers {
 			if v.id == full {

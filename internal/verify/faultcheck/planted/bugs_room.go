@@ -19,4 +19,14 @@ var roomBugs = []Bug{
 		edits: []edit{{leaderDir + "delays/delays.go", "room.allowance(l, space); most > 0", "room.allowance(l, space); !l.DiskFull(l.Shard) && most > 0"}},
 		test:  goTest{scenarios, onFullDisks, "has stopped a delay"},
 	},
+	{
+		Name:  "replicas-stay-on-a-full-disk",
+		edits: []edit{{"internal/core/cluster/placement/room.go", "if !from.room.Short() ||", "if true ||"}},
+		test:  goTest{simulation, "TestACampaignGoesOnBesideAFullServer", "a full server holds up a campaign"},
+	},
+	{
+		Name:  "claims-go-to-full-shards",
+		edits: []edit{{leaderDir + "match/urgency.go", "{ return l.DiskFull(l.Shard) }", "{ return false }"}},
+		test:  goTest{simulation, "TestClaimsAvoidShardsThatCannotStoreTheirResults", "claims go to full shards"},
+	},
 }

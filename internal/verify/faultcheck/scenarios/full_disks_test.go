@@ -5,10 +5,12 @@ package scenarios
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/verify/faultcheck/disk"
@@ -92,4 +94,37 @@ func (c *cluster) whenThereIsRoom(request func(context.Context) error) {
 			return
 		}
 	}
+}
+
+// This is bug 1830. The disk stays full to the end.
+func TestWorkersFinishTheirCampaignBesideAFullServer(t *testing.T) {
+	const jobs, workers = 2000, 4
+	c := start(t, 5)
+	_, err := c.client.SetBag(c.inTime(), anyJob, shardline.BagSettings{Width: "wide"})
+	require.NoError(t, err)
+	var tuples []shardline.Tuple
+	for number := range jobs {
+		tuples = append(tuples, shardline.Tuple{"job", number})
+	}
+	require.NoError(t, c.client.OutMany(c.inTime(), tuples))
+	full := c.At(c.status().Shards[c.shardOf("result", 0)].Leader)
+
+	var started atomic.Int64
+	var running errgroup.Group
+	ctx := c.within(12 * verdict.Bound)
+	for range workers {
+		client := c.connect()
+		running.Go(func() error {
+			return client.Work(ctx, anyJob, func(_ context.Context, job shardline.Tuple) (shardline.Effects, error) {
+				if started.Add(1) == jobs/10 {
+					full.Set(rig.Conditions{Disk: disk.Condition{NearlyFull: true}})
+				}
+				time.Sleep(4 * time.Millisecond)
+				return shardline.Effects{Out: []shardline.Tuple{{"result", job[1]}}}, nil
+			}, shardline.UntilDone())
+		})
+	}
+	require.NoError(t, running.Wait(), "a full server holds up a campaign")
+	require.Equal(t, shardline.Counts{Waiting: jobs}, c.count("result", shardline.Int))
+	require.Zero(t, c.count(anyJob...))
 }
