@@ -100,7 +100,7 @@ func (c *cluster) whenThereIsRoom(request func(context.Context) error) {
 func TestWorkersFinishTheirCampaignBesideAFullServer(t *testing.T) {
 	const jobs, workers = 2000, 4
 	c := start(t, 5)
-	_, err := c.client.SetBag(c.inTime(), anyJob, shardline.BagSettings{Width: "wide"})
+	_, err := c.client.SetBag(c.inTime(), anyJob, shardline.BagSettings{Width: shardline.Wide})
 	require.NoError(t, err)
 	var tuples []shardline.Tuple
 	for number := range jobs {
@@ -120,7 +120,7 @@ func TestWorkersFinishTheirCampaignBesideAFullServer(t *testing.T) {
 					full.Set(rig.Conditions{Disk: disk.Condition{NearlyFull: true}})
 				}
 				time.Sleep(4 * time.Millisecond)
-				return shardline.Effects{Out: []shardline.Tuple{{"result", job[1]}}}, nil
+				return shardline.Effects{Outs: []shardline.Tuple{{"result", job[1]}}}, nil
 			}, shardline.UntilDone())
 		})
 	}
