@@ -17,7 +17,7 @@ This began at 2ac66ff3, which is release 0.5. [The state of every bug](README.md
 | Moves run on all shards at once | 1832 | [steps-of-moves](../steps-of-moves.md) |
 | The node makes the one estimate of the time left | 1851, 1852, 1854 to 1856 | [time-left](../time-left.md) |
 
-1804, 1812, 1824, 1833, 2150 and 2210 were fixed one by one. 1830, 1831 and 1840, which are stalls, are open and have no case in this repository yet.
+1804, 1812, 1824, 1833, 2150 and 2210 were fixed one by one. [1830](../a-full-server.md) is fixed where replicas can move, and the rest of it is 2470. 1831 and 1840, which are stalls, are open and have no case in this repository yet.
 
 ## What the testers found
 
