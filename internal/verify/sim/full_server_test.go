@@ -12,11 +12,11 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// leaveNoRoomForMoves leaves each disk two reserves: enough for writes, but not for another replica.
+// leaveNoRoomForMoves leaves each disk enough for writes, but not for another replica.
 func (w *wideScript) leaveNoRoomForMoves() {
 	for _, v := range w.servers {
 		v.Disk.TotalBytes = 4 << 30
-		v.Disk.FilledBytes = 2<<30 - 512<<20
+		v.Disk.FilledBytes = 2<<30 - 400<<20
 	}
 	w.task.Sleep(2*time.Second, 2*time.Second)
 }

@@ -127,3 +127,11 @@ func TestNothingMovesForRoomOnAGuessOrBesideADeadNode(t *testing.T) {
 	d := newDisks(members(4, 4), make([]int64, 16), -100, 1000, 1000, 1000)
 	require.Zero(t, d.settle(t).moves, "no size is known")
 }
+
+func TestDisksThatAllHaveLittleRoomShareTheReplicas(t *testing.T) {
+	all := members(5, 5)
+	s, _ := converge(t, catalog.New(1, all, Initial(all[:3], 10, 3)), func(uint64) Health {
+		return Health{Up: true, Steady: true, Room: Room{testReserve / 2, testReserve}}
+	})
+	require.Equal(t, 6, s.Holding(5))
+}
