@@ -3,6 +3,7 @@ package test
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -209,6 +210,25 @@ func TestAWorkerOfTwoSpacesIsPaidForOnce(t *testing.T) {
 	}
 	require.LessOrEqual(t, billed, paid+3)
 	require.GreaterOrEqual(t, billed, 3*took[1].millis()-10)
+}
+
+func TestAWorkerThatIsFarSlowerThanItsFleetIsBilledAsSlow(t *testing.T) {
+	s := newSpace(t, nil)
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(20)))
+	working, stop := context.WithCancel(s.ctx)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer stop()
+	for _, length := range []time.Duration{10 * time.Millisecond, 200 * time.Millisecond} {
+		worker := s.another()
+		workers.Go(func() {
+			assert.NoError(t, worker.Work(working, intJobs, func(_ context.Context, job sl.Tuple) (sl.Effects, error) {
+				time.Sleep(length)
+				return sl.Effects{Outs: []sl.Tuple{job}}, nil
+			}, sl.WithSlots(8), sl.WithAhead(0)))
+		})
+	}
+	s.awaitBill(func(b *admin.Bill) bool { return b.Times[bill.Slow] > b.Times.Paid()/5 })
 }
 
 func TestTheBillSaysThatItLacksThoseWhoClaimByThemselves(t *testing.T) {

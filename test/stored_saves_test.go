@@ -3,6 +3,7 @@ package test
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	sl "github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/client/values"
+	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -344,4 +346,36 @@ func TestACapOrAnUndoneTakeLeavesNoSaveBehind(t *testing.T) {
 		s.awaitBytes(0)
 		capped.awaitBytes(100)
 	})
+}
+
+func TestTheTimeLeftCountsWhatRunningAndWaitingJobsHaveSaved(t *testing.T) {
+	s := newSpace(t, nil).saver()
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(15)))
+	savedAfter := func(ran time.Duration) *savingRun {
+		r := s.begin(wire.Lease{})
+		require.NoError(t, r.values.Save(s.ctx, s.id, r.ClaimID, 1, ran, bytes.NewReader(nil)))
+		return r
+	}
+	requireLeft := func(want time.Duration) {
+		t.Helper()
+		bags, err := s.Bags(s.ctx)
+		require.NoError(t, err)
+		i := slices.IndexFunc(bags.Bags, func(bag admin.Bag) bool { return bag.Space == s.id })
+		require.InEpsilon(t, want.Milliseconds(), bags.Bags[i].LeftMillis, 0.15)
+	}
+	for range 10 {
+		savedAfter(4 * time.Hour).end(wire.Request{Op: wire.OpFinish})
+	}
+	var halfDone []*savingRun
+	for range 5 {
+		halfDone = append(halfDone, savedAfter(2*time.Hour))
+	}
+	requireLeft(2 * time.Hour)
+	for _, r := range halfDone[1:] {
+		r.release()
+	}
+	requireLeft(5 * 2 * time.Hour)
+	savedAfter(4 * time.Hour).end(wire.Request{Op: wire.OpFinish})
+	s.out(job(15)...)
+	requireLeft(4*2*time.Hour + 4*time.Hour)
 }

@@ -84,6 +84,8 @@ func TestAWholeCampaignRunsItsStepsOnMachinesThatKeepDying(t *testing.T) {
 		require.InDelta(t, 800, report["jobs"], 2)
 		require.InDelta(t, 0.2*report["jobs"].(float64), report["useful_s"], 0.01)
 		require.Positive(t, report["mean_lifetime_s"])
+		require.Greater(t, report["reported_paid_s"], 0.9*report["useful_s"].(float64))
+		require.InDelta(t, report["reported_lost_percent"], report["lost_percent"].(float64)+report["reported_gap_points"].(float64), 0.01)
 		requireWholeBill(t, report)
 	}
 }
