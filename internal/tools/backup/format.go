@@ -17,6 +17,7 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -173,7 +174,7 @@ func (b *Backup) eachShard(ctx context.Context, check func(shard int) error) err
 // Verify reads the whole backup. progress is told of each piece's size, from several goroutines.
 func (b *Backup) Verify(ctx context.Context, progress func(bytes int)) error {
 	return b.eachShard(ctx, func(shard int) error {
-		for _, err := range b.chunks(ctx, shard, progress) {
+		for _, err := range b.reader(shard).chunks(ctx, progress) {
 			if err != nil {
 				return err
 			}
@@ -182,21 +183,51 @@ func (b *Backup) Verify(ctx context.Context, progress func(bytes int)) error {
 	})
 }
 
-// chunks yields a shard's snapshot. An error is the last item, and may follow every chunk.
-func (b *Backup) chunks(ctx context.Context, shard int, progress func(bytes int)) iter.Seq2[[]byte, error] {
+// shardReader reads one shard's file once.
+type shardReader struct {
+	path    string
+	want    ShardFile
+	opening sync.Once
+	file    storage.File
+	err     error
+	frames  *bufio.Reader
+	sum     hash.Hash
+}
+
+func (b *Backup) reader(shard int) *shardReader {
+	return &shardReader{path: shardPath(b.dir, shard), want: b.Shards[shard], sum: sha256.New()}
+}
+
+// open also starts to read. Another goroutine may call it ahead of time, so that the file is on its way from a bucket.
+func (r *shardReader) open(ctx context.Context) {
+	r.opening.Do(func() {
+		var size int64
+		if r.file, size, r.err = storage.Open(ctx, r.path); r.err == nil {
+			r.frames = bufio.NewReader(io.TeeReader(r.file.Stream(0, size), r.sum))
+			_, _ = r.frames.Peek(1) // An error comes up again.
+		}
+	})
+}
+
+func (r *shardReader) close() {
+	if r.opening.Do(func() {}); r.file != nil {
+		_ = r.file.Close() // It was only read.
+	}
+	r.file, r.frames, r.err = nil, nil, fs.ErrClosed
+}
+
+// chunks yields the shard's snapshot. An error is the last item, and may follow every chunk.
+func (r *shardReader) chunks(ctx context.Context, progress func(bytes int)) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
-		path := shardPath(b.dir, shard)
-		file, size, err := storage.Open(ctx, path)
-		if err != nil {
-			yield(nil, err)
+		defer r.close()
+		if r.open(ctx); r.err != nil {
+			yield(nil, r.err)
 			return
 		}
-		defer func() { _ = file.Close() }()
-		sum := sha256.New()
-		frames := bufio.NewReader(io.TeeReader(file.Stream(0, size), sum))
+		var err error
 		for number, last := uint64(0), false; !last && err == nil; number++ {
 			var chunk []byte
-			if chunk, err = wire.ReadFrame(frames, maxChunkBytes); err == nil {
+			if chunk, err = wire.ReadFrame(r.frames, maxChunkBytes); err == nil {
 				last, err = store.CheckChunk(chunk, number)
 			}
 			progress(len(chunk))
@@ -206,8 +237,8 @@ func (b *Backup) chunks(ctx context.Context, shard int, progress func(bytes int)
 		}
 		if _, unreadable := errors.AsType[*fs.PathError](err); unreadable || errors.Is(err, storage.ErrChanged) || err != nil && ctx.Err() != nil {
 			yield(nil, err)
-		} else if err != nil || hex.EncodeToString(sum.Sum(nil)) != b.Shards[shard].SHA256 {
-			yield(nil, fmt.Errorf("%w: %s fails its checksum", ErrDamaged, path))
+		} else if err != nil || hex.EncodeToString(r.sum.Sum(nil)) != r.want.SHA256 {
+			yield(nil, fmt.Errorf("%w: %s fails its checksum", ErrDamaged, r.path))
 		}
 	}
 }

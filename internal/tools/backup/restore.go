@@ -20,8 +20,16 @@ func (b *Backup) Restore(ctx context.Context, dataDir string, replicas int, prog
 	for _, setting := range b.Catalog.Settings {
 		seed.Catalog.Settings = append(seed.Catalog.Settings, auth.DateRecord(setting, b.Taken))
 	}
-	for shard := range b.Shards {
-		seed.Shards = append(seed.Shards, b.chunks(ctx, shard, progress))
+	readers := make([]*shardReader, len(b.Shards))
+	for shard := range readers {
+		readers[shard] = b.reader(shard)
+		defer readers[shard].close()
+		seed.Shards = append(seed.Shards, func(yield func([]byte, error) bool) {
+			for _, next := range readers[shard+1 : min(shard+parallelShards, len(readers))] {
+				go next.open(ctx)
+			}
+			readers[shard].chunks(ctx, progress)(yield)
+		})
 	}
 	return cluster.Restore(vfs.Default, dataDir, seed, rand.Uint64)
 }

@@ -186,7 +186,7 @@ func drainOfValuesToABucket(b bucketShell) {
 }
 
 func exportToABucket(b bucketShell) {
-	const count = 500_000 // which needs an upload in parts
+	const count = 600_000 // which needs an upload in parts
 	b.addJobs(0, count)
 	b.put("out.csv", "old")
 	arrived, release := b.holdAt(func(r *http.Request) bool { return r.URL.Query().Get("partNumber") == "2" })

@@ -255,14 +255,19 @@ func (p pass) Seek(int64, int) (int64, error) {
 	return p.source.size, nil
 }
 
+// headBytes are read before a stream reads ahead, which would be wasted on a file that turns out to be Parquet.
+const headBytes = 256 << 10
+
 func (s *source) open(ctx context.Context, progress io.Writer) (pass, error) {
 	file, err := s.openFile(ctx)
 	if err != nil {
 		return pass{}, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
+	head := min(s.size, headBytes)
 	p := pass{
-		source: s, ctx: ctx, stream: file.Stream(s.start, s.size), whole: io.NewSectionReader(file, s.start, math.MaxInt64),
+		source: s, ctx: ctx, stream: io.MultiReader(file.Stream(s.start, head), file.Stream(s.start+head, s.size-head)),
+		whole:    io.NewSectionReader(file, s.start, math.MaxInt64),
 		progress: progress, close: func() { cancel(); _ = file.Close() },
 	}
 	switch {

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// A stream asks for little at first, since many readers want only a file's head.
-	firstPieceBytes, largestPieceBytes, piecesAhead = 256 << 10, 4 << 20, 6
+	// A stream's ranges end where the parts of most uploads do, since a store may have to unpack all of a part that one touches.
+	pieceBytes, piecesAhead = firstPartBytes, 4
 	// ReadAt fetches whole blocks, and the process keeps the last few. Parquet is read at many places at once, in small steps.
 	blockBytes, blocksAhead, keptBlocks = 1 << 20, 2, 256
 )
@@ -100,13 +100,12 @@ func (d *download) Stream(offset, length int64) io.Reader {
 	return &stream{download: d, next: offset, end: min(offset+length, d.info.size)}
 }
 
-// stream has more and larger pieces on their way the further it is read.
+// stream has several pieces on their way from its first read on.
 type stream struct {
 	*download
 	// next is the first byte that has not been asked for.
 	next, end int64
 	ahead     []*piece
-	begun     int
 	// unread is the end of current.
 	current, unread []byte
 }
@@ -121,7 +120,7 @@ func (s *stream) Read(b []byte) (int, error) {
 		if <-first.done; first.err != nil { // It stays first, so every later read fails too.
 			return 0, first.err
 		}
-		s.current, s.unread, s.ahead, s.begun = first.content, first.content, s.ahead[1:], s.begun+1
+		s.current, s.unread, s.ahead = first.content, first.content, s.ahead[1:]
 	}
 	n := copy(b, s.unread)
 	s.unread = s.unread[n:]
@@ -129,9 +128,8 @@ func (s *stream) Read(b []byte) (int, error) {
 }
 
 func (s *stream) askAhead() {
-	size := int64(min(firstPieceBytes<<min(2*s.begun, 8), largestPieceBytes))
-	for s.next < s.end && len(s.ahead) < min(1+2*s.begun, piecesAhead) {
-		content, length := s.current, min(size, s.end-s.next)
+	for s.next < s.end && len(s.ahead) < piecesAhead {
+		content, length := s.current, min(pieceBytes-s.next%pieceBytes, s.end-s.next)
 		if s.current = nil; int64(cap(content)) < length {
 			content = make([]byte, length)
 		}

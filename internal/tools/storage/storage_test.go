@@ -68,18 +68,20 @@ func (b bench) replace(path, content string) error {
 func objectsSurviveFaults(b bench) {
 	for first := range 6 {
 		b.proxy.Inject(s3test.Flaky(first))
-		for _, size := range []int{0, 1000, 2*firstPartBytes + first%2} {
+		for _, size := range []int{0, 1000, firstPartBytes + 1} {
 			content, path := noise(size), fmt.Sprintf("%s/%d a+b%%20é %d", b.folder, first, size)
 			require.NoError(b, b.replace(path+".new", content))
 			require.NoError(b, Move(b.Context(), path+".new", path))
 			require.True(b, b.Get(b.T, path) == content)
 			file, _, err := Open(b.Context(), path)
 			require.NoError(b, err)
-			for _, reader := range []io.Reader{file.Stream(0, int64(size)), io.NewSectionReader(file, 0, int64(size)+1)} {
-				read, err := io.ReadAll(reader)
-				require.NoError(b, err)
-				require.True(b, string(read) == content)
-			}
+			read, err := io.ReadAll(file.Stream(0, int64(size)))
+			require.NoError(b, err)
+			require.True(b, string(read) == content)
+			from := max(size-2*blockBytes, 0)
+			read, err = io.ReadAll(io.NewSectionReader(file, int64(from), int64(size)+1))
+			require.NoError(b, err)
+			require.True(b, string(read) == content[from:])
 			require.NoError(b, file.Close())
 		}
 	}
@@ -114,11 +116,10 @@ func aChangedObjectFailsItsReads(b bench) {
 		b.Put(b.T, b.folder+"/a", noise(1<<20))
 		file, size, err := Open(b.Context(), b.folder+"/a")
 		require.NoError(b, err)
-		stream := file.Stream(0, size)
-		_, err = stream.Read(make([]byte, 1))
+		_, err = io.ReadAll(file.Stream(0, 1))
 		require.NoError(b, err)
 		b.Put(b.T, b.folder+"/a", noise(1<<20))
-		_, err = io.ReadAll(stream)
+		_, err = io.ReadAll(file.Stream(1, size))
 		require.ErrorIs(b, err, ErrChanged)
 		_, err = file.Stat()
 		require.ErrorIs(b, err, ErrChanged)

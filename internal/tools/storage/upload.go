@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// An upload has at most 10,000 parts of at least 5 MiB, so their size doubles after each partsOfOneSize.
-	firstPartBytes, partsOfOneSize = 5 << 20, 1000
+	// Parts start at the size that AWS's own tools use. An upload has at most 10,000, so their size doubles after each partsOfOneSize.
+	firstPartBytes, partsOfOneSize = 8 << 20, 1000
 	partsInFlight                  = 4
 	// draftHeader holds a random name, by which an upload recognises its object after a lost answer.
 	draftHeader = "X-Amz-Meta-Shardline-Draft"
