@@ -19,6 +19,7 @@ store=$!
 shardline dev --data data >dev.log 2>&1 &
 node=$!
 until curl -sf -X PUT --aws-sigv4 aws:amz:us-east-1:s3 --user fake:fake -H 'x-amz-content-sha256: UNSIGNED-PAYLOAD' "$AWS_ENDPOINT_URL_S3/lab"; do sleep 1; done
+shardline backup s3://lab/first >/dev/null # The store holds its first write until it has made its volumes.
 
 pattern='("job", ?int, ?string, ?float)'
 awk -v rows="$rows" 'BEGIN {

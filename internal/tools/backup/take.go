@@ -140,7 +140,9 @@ func (t *Taker) copyShards(ctx context.Context, dir string, pin admin.BackupPin)
 	var keeping sync.WaitGroup
 	keeping.Go(func() { t.keep(ctx, pin) })
 	defer keeping.Wait()
-	copying.SetLimit(parallelShards)
+	// The next shards are read while the last ones become durable.
+	copying.SetLimit(2 * parallelShards)
+	reading := make(chan struct{}, parallelShards)
 	files := make([]ShardFile, len(pin.Holders))
 	for shard, holder := range pin.Holders {
 		copying.Go(func() error {
@@ -149,7 +151,11 @@ func (t *Taker) copyShards(ctx context.Context, dir string, pin admin.BackupPin)
 				return err
 			}
 			defer w.file.Discard()
-			files[shard], err = t.copyShard(ctx, w, admin.BackupChunk{ID: pin.ID, Holder: holder, Shard: uint32(shard)})
+			reading <- struct{}{}
+			err = t.copyShard(ctx, w, admin.BackupChunk{ID: pin.ID, Holder: holder, Shard: uint32(shard)})
+			if <-reading; err == nil {
+				files[shard], err = w.finish()
+			}
 			return err
 		})
 	}
@@ -170,21 +176,21 @@ func (t *Taker) keep(ctx context.Context, pin admin.BackupPin) {
 	}
 }
 
-func (t *Taker) copyShard(ctx context.Context, w *shardWriter, next admin.BackupChunk) (ShardFile, error) {
+func (t *Taker) copyShard(ctx context.Context, w *shardWriter, next admin.BackupChunk) error {
 	unreachable := func(err error) bool { return errors.Is(err, &errcode.Error{Code: errcode.Unavailable}) }
 	for last := false; !last; next.Number++ {
 		chunk, err := t.insist(ctx, admin.ReadBackup, next, holderTimeout, unreachable)
 		if err != nil {
-			return ShardFile{}, fmt.Errorf("reading shard %d: %w", next.Shard, err)
+			return fmt.Errorf("reading shard %d: %w", next.Shard, err)
 		}
 		if last, err = store.CheckChunk(chunk, next.Number); err != nil {
-			return ShardFile{}, errcode.New(errcode.Unavailable, "chunk %d of shard %d arrived damaged", next.Number, next.Shard)
+			return errcode.New(errcode.Unavailable, "chunk %d of shard %d arrived damaged", next.Number, next.Shard)
 		}
 		if err := w.write(chunk); err != nil {
-			return ShardFile{}, err
+			return err
 		}
 		t.Progress(len(chunk))
 	}
 	_, _ = t.call(ctx, admin.ReadBackup, next, endTimeout) // this frees the shard sooner than the end would
-	return w.finish()
+	return nil
 }
