@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -65,7 +66,7 @@ func Flaky(first int) func(*http.Request) Fault {
 	return func(r *http.Request) Fault {
 		lock.Lock()
 		defer lock.Unlock()
-		_, end, _ := bytes.Cut([]byte(r.Header.Get("Range")), []byte("-"))
+		_, end, _ := strings.Cut(r.Header.Get("Range"), "-")
 		request := fmt.Sprint(r.Method, r.URL, end, r.Header.Get("Content-Md5"))
 		if failed[request] = !failed[request]; !failed[request] {
 			return None
