@@ -17,6 +17,7 @@ import pytest
 import shardline
 from shardline._saves import files
 from shardline._transport import wire
+from shardline._values.transfer import Transfer
 from support import eventually
 
 JOB = ("job", int)
@@ -297,3 +298,22 @@ def test_a_folder_that_changes_between_its_files_is_refused(tmp_path):
 
     with pytest.raises(shardline.Invalid, match="changed while"):
         files.pack(tmp_path, Sink())
+
+
+@pytest.mark.parametrize("name", ["saved", "saved_path"])
+def test_a_job_whose_state_is_damaged_starts_from_the_beginning(space, monkeypatch, caplog, name):
+    space.out("job", 1)
+    job = space.claim(*JOB)
+    job.save(LARGE)
+    job.release()
+    result = Transfer.result
+
+    def damaged(self, call):
+        reply = result(self, call)
+        return reply | {"tuples": reply["tuples"][:-1] + b"?"} if "tuples" in reply else reply
+
+    monkeypatch.setattr(Transfer, "result", damaged)
+    job = space.claim(*JOB)
+    assert getattr(job, name) is None
+    assert "starts from the beginning" in caplog.text
+    job.save(b"anew", wait=True)

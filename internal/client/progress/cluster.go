@@ -2,6 +2,7 @@ package progress
 
 import (
 	"context"
+	"errors"
 	"io"
 	"time"
 
@@ -11,6 +12,9 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
+// ErrStateLost says that a large state has lost a piece, as it can in a recovery. The job can only start over.
+var ErrStateLost = errors.New("the cluster has lost a job's saved state, so that job starts from the beginning")
+
 // Cluster is where states are kept.
 type Cluster interface {
 	// CheckSaves returns an error if no state can be saved yet.
@@ -19,7 +23,7 @@ type Cluster interface {
 	Put(ctx context.Context, claim Claim, state io.ReadSeeker) (*wire.Value, error)
 	// Save returns the final answer to each save, however long that takes, or an error once the connection is closed.
 	Save(space uint64, shard uint32, saves []wire.Save) []error
-	// Fetch copies a state to w.
+	// Fetch copies a state to w. It returns ErrStateLost if that is still the job's last, but has lost its bytes.
 	Fetch(ctx context.Context, claim Claim, saved *wire.Saved, w io.Writer) error
 	Log(format string, args ...any)
 }
@@ -59,5 +63,12 @@ func (c connected) pausesFor(err error) bool {
 }
 
 func (c connected) Fetch(ctx context.Context, claim Claim, saved *wire.Saved, w io.Writer) error {
-	return values.Client{Session: c.Session}.Saved(ctx, claim.Space, claim.ID, saved, w)
+	client := values.Client{Session: c.Session}
+	err := client.Saved(ctx, claim.Space, claim.ID, saved, w)
+	if errcode.Is(err, errcode.NoValue) {
+		if last, lastErr := client.LastSave(ctx, claim.Space, claim.ID); lastErr == nil && last.Number == saved.Number {
+			return ErrStateLost
+		}
+	}
+	return err
 }

@@ -235,14 +235,16 @@ func (r *Run) Saved(ctx context.Context) ([]byte, error) {
 		return nil, nil
 	}
 	state := bytes.NewBuffer(make([]byte, 0, r.start.Saved.Size))
-	if err := r.WriteSaved(ctx, state); err != nil {
+	if err := r.WriteSaved(ctx, state); errors.Is(err, ErrStateLost) {
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
 	return state.Bytes(), nil
 }
 
 // WriteSaved copies that state to w, which holds nothing of use after an error. The run cannot save then, until
-// another call has succeeded. The state is gone once the run has replaced it.
+// another call has succeeded, unless it is [ErrStateLost]. The state is gone once the run has replaced it.
 func (r *Run) WriteSaved(ctx context.Context, w io.Writer) (err error) {
 	if !r.HasSaved() {
 		return nil
@@ -251,9 +253,13 @@ func (r *Run) WriteSaved(ctx context.Context, w io.Writer) (err error) {
 	err = r.saver.cluster.Fetch(ctx, r.claim, r.start.Saved, w)
 	r.saver.mu.Lock()
 	defer r.saver.mu.Unlock()
-	if r.made == 0 {
+	switch {
+	case errors.Is(err, ErrStateLost):
+		r.unread = nil
+		go r.saver.cluster.Log("%v", err)
+	case r.made == 0:
 		r.unread = err
-	} else if errcode.Is(err, errcode.NoValue) {
+	case errcode.Is(err, errcode.NoValue):
 		err = errcode.New(errcode.Invalid, "this run has replaced the state from which it began; fetch that before the first save")
 	}
 	return err

@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
 
@@ -24,6 +26,8 @@ func TestSavedProgress(t *testing.T) {
 		"no save after results":                   noSaveAfterResults,
 		"a persistent child":                      childSaves,
 		"the gate":                                savesAtTheGate,
+		"a state that the cluster has lost":       stateIsLost,
+		"notice while the state is fetched":       noticeDuringAFetch,
 		"refusals":                                refusedSaves,
 	})
 }
@@ -127,6 +131,50 @@ func savesAtTheGate(s *shell) {
 	require.Contains(s, save("of an earlier job", `"size":5`, "other"), `"code":"claim_lost"`)
 	worker.signal(syscall.SIGTERM).exits(0)
 	s.resumesFrom("whole")
+}
+
+// resumeThroughRelay leaves a job with a large state, and runs a script on it in a worker whose messages may be changed.
+func (s *shell) resumeThroughRelay(script string, onRequest func(*process, *wire.Request), onReply func(*wire.Reply)) *process {
+	s.add("a")
+	s.ok("work", jobs, "--limit", "1", "--signal-grace", "0", "--", s.script(`head -c 100000 /dev/zero > state; shardline save state; exit 1`))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(s, err)
+	s.Cleanup(func() { _ = listener.Close() })
+	worker := s.start("work", jobs, "--limit", "1", "--signal-grace", "0", "--addr", listener.Addr().String(), "--", s.script(script))
+	client, err := listener.Accept()
+	require.NoError(s, err)
+	node, err := net.Dial("tcp", s.cluster.Addrs()[0])
+	require.NoError(s, err)
+	clustertest.Relay(client, node, func(r *wire.Request) { onRequest(worker, r) }, func(r *wire.Reply) { r.Addrs = nil; onReply(r) })
+	return worker
+}
+
+func isPiece(r *wire.Reply) bool { return len(r.Tuples) > 0 && len(r.Claims) == 0 }
+
+func stateIsLost(s *shell) {
+	const script = `printf "from ${SHARDLINE_SAVED-the start}" > state; shardline save --wait state; exit 1`
+	worker := s.resumeThroughRelay(script, func(*process, *wire.Request) {}, func(r *wire.Reply) {
+		if isPiece(r) { // as after a recovery
+			r.Code, r.Tuples = string(errcode.NoValue), nil
+		}
+	})
+	worker.exits(0)
+	require.Contains(s, worker.stderr.String(), "starts from the beginning")
+	s.resumesFrom("from the start")
+}
+
+func noticeDuringAFetch(s *shell) {
+	worker := s.resumeThroughRelay("true", func(worker *process, r *wire.Request) {
+		if r.Op == wire.OpGetState {
+			_ = worker.Process.Signal(syscall.SIGUSR1)
+		}
+	}, func(r *wire.Reply) {
+		if isPiece(r) {
+			r.Code, r.Tuples = string(errcode.Overloaded), nil
+		}
+	})
+	worker.exits(0)
+	s.counts(jobs, 1, 0, 0)
 }
 
 func refusedSaves(s *shell) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -137,14 +138,25 @@ func (w *worker) restoreApart(handling context.Context) (folder, path string, er
 }
 
 // restore is [savefile.Unpack] for the state of a handler's job. Its error is the handler's.
+// The path is empty if the cluster has lost the state, and then neither the file nor anything in the folder is left.
 func restore(handling context.Context, file, folder string) (path string, err error) {
 	run, err := loop.ProgressOf(handling)
 	if err != nil {
 		return "", err
 	}
+	// The program has not started, so it gets no grace.
+	ctx, cancel := context.WithCancel(handling)
+	defer cancel()
+	go func() {
+		select {
+		case <-loop.NoticeOf(handling):
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
 	reader, writer := io.Pipe()
 	var fetching sync.WaitGroup
-	fetching.Go(func() { writer.CloseWithError(run.WriteSaved(handling, writer)) })
+	fetching.Go(func() { writer.CloseWithError(run.WriteSaved(ctx, writer)) })
 	defer fetching.Wait()
 	defer reader.Close()
 	if path, err = savefile.Unpack(reader, file, folder); err == nil {
@@ -155,6 +167,10 @@ func restore(handling context.Context, file, folder string) (path string, err er
 		return path, nil
 	case handling.Err() != nil:
 		return "", context.Cause(handling)
+	case ctx.Err() != nil:
+		return "", loop.ErrNotStarted
+	case errors.Is(err, progress.ErrStateLost):
+		return "", errors.Join(os.RemoveAll(file), os.RemoveAll(folder), os.Mkdir(folder, 0o700))
 	case errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):
 		return "", noRoomForState(err)
 	default:

@@ -86,17 +86,21 @@ func (w *worker) resumeProgram(handling context.Context, cmd *exec.Cmd, scratch 
 	var saved string
 	if w.restarts == nil {
 		state.apart, saved, err = w.restoreApart(handling)
-	} else if saved = filepath.Join(scratch, w.StateFiles[0]); job.Saved != nil {
+	} else if job.Saved != nil {
+		saved = filepath.Join(scratch, w.StateFiles[0])
 		if err = os.MkdirAll(filepath.Dir(saved), 0o700); err != nil {
 			return nil, noRoomForState(err)
 		}
-		_, err = restore(handling, saved, scratch)
+		var path string
+		if path, err = restore(handling, saved, scratch); path == "" {
+			saved = ""
+		}
 	}
 	if err != nil {
 		state.close()
 		return nil, err
 	}
-	if job.Saved != nil {
+	if saved != "" {
 		cmd.Env = append(cmd.Env, savedVariable+saved)
 	}
 	if w.restarts == nil {

@@ -90,7 +90,10 @@ class Saves:
                 path = Path(folder, "saved")
                 try:
                     with path.open("wb") as file:
-                        self._fetch(fetch, file)
+                        is_whole = self._fetch(fetch, file)
+                    if not is_whole:
+                        self._remove_copy()
+                        return None
                     files.unpack(path)
                 except BaseException:
                     self._remove_copy()
@@ -103,11 +106,12 @@ class Saves:
         with self._fetching:
             if self._saved is not None and self._bytes is None:
                 fetched = io.BytesIO()
-                self._fetch(fetch, fetched)
-                self._bytes = fetched.getvalue()
+                if self._fetch(fetch, fetched):
+                    self._bytes = fetched.getvalue()
             return None if self._bytes is None else files.unless_folder(self._bytes)
 
-    def _fetch(self, fetch: Transfer, sink: IO[bytes]) -> None:
+    def _fetch(self, fetch: Transfer, sink: IO[bytes]) -> bool:
+        """Return False if the state has lost a piece, as it can in a recovery."""
         assert self._saved is not None
         try:
             if self._bytes is not None:
@@ -117,12 +121,19 @@ class Saves:
             else:
                 fetch.get_state(self._space, self._claim, self._saved, sink.write)
         except NoValue:
+            if fetch.is_last_state(self._space, self._claim, self._saved):
+                warn(
+                    "the cluster has lost a job's saved state, so that job starts from the beginning"
+                )
+                self._saved = None
+                return False
             if not self._made:
                 raise
             raise Invalid(
                 "this run has replaced the state from which it began; "
                 "read that before the first save"
             ) from None
+        return True
 
     def _remove_copy(self) -> None:
         lifecycle.before_closing.pop(self._remove, None)

@@ -65,10 +65,14 @@ class Transfer(Calls):
 
     def get_state(self, space: int, claim: ClaimID, saved: Message, write: cache.Write) -> None:
         """Fetch the state that a claim's note describes."""
-        ref = Ref(
-            space, 0, saved["number"], saved.get("size", 0), saved.get("value", {}).get("hash", b"")
-        )
+        ref = Ref(space, 0, saved["number"], saved.get("size", 0), saved.get("hash", b""))
         self._fetch(ref, write, {"op": wire.GET_STATE, "claim": claim})
+
+    def is_last_state(self, space: int, claim: ClaimID, saved: Message) -> bool:
+        """Whether no other save has replaced that one."""
+        request = Ref(space, 0, 0, 0, b"").request(wire.GET_STATE) | {"claim": claim}
+        notes = self.call(request).get("notes") or [{}]
+        return bool(notes[0].get("saved", {}).get("number") == saved["number"])
 
     def _put_once(self, space: str | int, pieces: _Pieces, owner: Message) -> Ref:
         first = next(pieces, b"")
