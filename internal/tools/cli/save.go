@@ -5,6 +5,10 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -37,8 +41,24 @@ Keep results in the state, and print them at the end.`,
 			return errors.New("only a job of 'shardline work' can save its progress, and $" + gate.Variable + " is not set")
 		case claim == "":
 			return errors.New("a persistent child must give its job's claim with --claim")
+		case !cmd.Flags().Changed("claim") && mayHoldResults(os.Getppid()):
+			return errors.New("this Python program may have results in its output buffer, which a run that resumed from here would lack; " +
+				"start it with python -u, or set PYTHONUNBUFFERED=1")
 		}
 		return client.Save(cmd.Context(), claim, *wait, func(to io.Writer) error { return savefile.Pack(to, args[0]) })
 	}
 	return cmd
+}
+
+var unbufferedFlag = regexp.MustCompile(`\x00-[A-Za-z]*u[A-Za-z]*\x00`)
+
+// mayHoldResults reports whether a process is a Python that buffers what it prints to a pipe. The worker
+// refuses a save that follows results, but cannot see those. Without Linux's /proc, this finds nothing.
+func mayHoldResults(pid int) bool {
+	about := "/proc/" + strconv.Itoa(pid)
+	program, _ := os.Readlink(about + "/exe")
+	output, _ := os.Readlink(about + "/fd/1")
+	arguments, _ := os.ReadFile(about + "/cmdline")
+	return strings.HasPrefix(filepath.Base(program), "python") && strings.HasPrefix(output, "pipe:") &&
+		os.Getenv("PYTHONUNBUFFERED") == "" && !unbufferedFlag.Match(arguments)
 }

@@ -28,6 +28,7 @@ func TestSavedProgress(t *testing.T) {
 		"the gate":                                savesAtTheGate,
 		"a state that the cluster has lost":       stateIsLost,
 		"notice while the state is fetched":       noticeDuringAFetch,
+		"no save from a Python that buffers":      noSaveBehindABuffer,
 		"refusals":                                refusedSaves,
 	})
 }
@@ -89,6 +90,21 @@ func noSaveAfterResults(s *shell) {
 	require.Contains(s, worker.exits(0), "1 failed")
 	require.Contains(s, worker.stderr.String(), "already printed results")
 	s.resumesFrom("0")
+}
+
+func noSaveBehindABuffer(s *shell) {
+	if _, err := exec.LookPath("python3"); err != nil || runtime.GOOS != "linux" {
+		s.Skip("this needs python3 and Linux")
+	}
+	s.add("a")
+	const program = `import subprocess, sys; open("state", "w").write(sys.argv[1]); subprocess.run(["shardline", "save", "state"]); sys.exit(1)`
+	for _, flag := range []string{"-uS", "-S"} {
+		worker := s.command(clustertest.Binary(s), "work", jobs, "--limit", "1", "--signal-grace", "0", "--", "python3", flag, "-c", program, "with "+flag)
+		worker.Env = append(worker.Env, "PYTHONUNBUFFERED=")
+		worker.start().exits(0)
+		require.Equal(s, flag == "-S", strings.Contains(worker.stderr.String(), "python -u"))
+	}
+	s.resumesFrom("with -uS")
 }
 
 // childThatSaves fails each job once, after it has saved the job's own string.
