@@ -29,6 +29,10 @@ need the conditional write. So the later drain takes over. That is safe because 
 
 `models/bucket_drain.pml` holds, with 171,655 states, and its five broken variants fail. The protocol lies outside the nodes, so the simulation
 and the fault check do not have it. `cli.TestBuckets` instead kills, overtakes and refuses a drain at each of its requests.
+Its first version numbered the pages of a listing too, which grew with each drain, so it never reached the commit. A planted bug that showed a part before
+its commit revealed that. The test now fails if its steps slip.
+
+On real processes, two followers of one folder were killed, frozen and restarted while 12 million rows arrived. After 20 kills and 11 takeovers, the folder had each row once.
 
 ## What minio-go 7.4.1 does, by its source
 

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"net/http"
 	"path"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -50,35 +52,52 @@ func (s *shell) addJobs(first, end int) {
 	s.ok("load", s.write(fmt.Sprint(first, ".csv"), rows(first, end)), "--as", "job")
 }
 
-// nthRequest picks one by its number from 1, apart from those that try the store's conditions.
-func nthRequest(n int) func(*http.Request) bool {
-	var requests atomic.Int64
-	return func(r *http.Request) bool { return !isProbe(r) && requests.Add(1) == int64(n) }
+// steps picks a drain's requests, apart from its tries of the store's conditions, and from those that only some drains
+// make: a listing's further pages, and the removal of strays, which comes before a part is copied.
+func steps() func(*http.Request) bool {
+	var hasCopied atomic.Bool
+	return func(r *http.Request) bool {
+		hasCopied.CompareAndSwap(false, isCopy(r))
+		return !strings.Contains(r.URL.Path, "probe") && !r.URL.Query().Has("continuation-token") && (r.Method != http.MethodDelete || hasCopied.Load())
+	}
 }
-
-func isProbe(r *http.Request) bool { return strings.Contains(r.URL.Path, "probe") }
 
 // atEachRequest holds a drain of ten new jobs at each of its requests in turn. Each has a new folder to work in.
 func (b bucketShell) atEachRequest(meanwhile func(held *process, release func(s3test.Fault), total int)) {
-	var requests atomic.Int64
+	var lock sync.Mutex
+	var methods []string
+	isStep := steps()
 	b.proxy.Inject(func(r *http.Request) s3test.Fault {
-		if !isProbe(r) {
-			requests.Add(1)
+		lock.Lock()
+		defer lock.Unlock()
+		if isStep(r) {
+			methods = append(methods, r.Method)
 		}
 		return s3test.None
 	})
 	b.addJobs(0, 10)
 	b.ok(b.drain()...)
-	for n := range int(requests.Load()) {
+	lock.Lock()
+	all := slices.Clone(methods)
+	lock.Unlock()
+	for n, method := range all {
 		b.dir = b.TempDir()
 		b.addJobs(10*(n+1), 10*(n+2))
-		arrived, release := b.holdAt(nthRequest(n + 1))
+		var seen atomic.Int64
+		isStep := steps()
+		arrived, release := b.holdAt(func(r *http.Request) bool {
+			isWanted := isStep(r) && seen.Add(1) == int64(n+1)
+			if isWanted && r.Method != method {
+				b.Errorf("step %d is now %s %s, so some steps are never reached", n, r.Method, r.URL)
+			}
+			return isWanted
+		})
 		held := b.start(b.drain()...)
 		b.await(arrived)
 		b.dir = b.TempDir()
 		meanwhile(held, release, 10*(n+2))
 	}
-	b.hasDrained(10 * (int(requests.Load()) + 1))
+	b.hasDrained(10 * (len(all) + 1))
 }
 
 // The request of the dead drain never arrives, or arrives once another drain has done all its work.
