@@ -113,8 +113,8 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 	each(func(m surveyed) bool { return isFull(m) && isLeaving(m) },
 		"Disk nearly full: %s. Its replicas are moving to nodes with room, and each shard takes new tuples again once it has left.")
 	each(func(m surveyed) bool { return isFull(m) && !isLeaving(m) && state.Holding(m.Member.ID) > 0 },
-		"Disk nearly full: %s. New tuples are refused on its shards, and no other node can take them now. "+
-			"Add a node with room, to which they then move, or else take tuples out, drop a space or free room on the disk.")
+		"Disk nearly full: %s. New tuples are refused on its shards, which move away within seconds if another node has room. "+
+			"Add a node with room if none has, or else take tuples out, drop a space or free room on the disk.")
 	each(func(m surveyed) bool { return isFull(m) && !isLeaving(m) && state.Holding(m.Member.ID) == 0 },
 		"Disk nearly full: %s. It holds no replica, so nothing waits for it. Free room on the disk, and replicas move back.")
 	each(func(m surveyed) bool { return m.condition != nil && m.Unstored > 0 },

@@ -81,6 +81,8 @@ type reportingMember struct {
 	backSince time.Duration
 	// newSince is its first report as a newcomer, or zero if it is none.
 	newSince time.Duration
+	// shortSince is its first report of a disk that is short of room, or zero if it has room.
+	shortSince time.Duration
 	// sound is set if all its replicas vote and have their data.
 	sound, diskFull bool
 	room            placement.Room
@@ -227,6 +229,9 @@ func (o *catalogLeadership) hear(from NodeID, m *report) {
 		o.noteLeader(from, led, slices.Contains(m.Spread, led.Group))
 	}
 	a.room = placement.Room{Spare: m.Spare, Reserve: m.Reserve}
+	if a.shortSince = cmp.Or(a.shortSince, c.awake); !a.room.Short() {
+		a.shortSince = 0
+	}
 	for _, size := range m.Sizes {
 		if group := &o.groups[size.Group]; group.leader == from {
 			group.bytes = size.Bytes

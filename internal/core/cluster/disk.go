@@ -139,9 +139,8 @@ func (c *Cluster) noteDiskUsage(disks []vfs.DiskUsage, borrowed store.Borrowed) 
 	}
 	c.disk.freeBytes = usage.AvailBytes
 	reserve := store.DiskReserve(usage.TotalBytes)
-	enough, wasShort := reserve+reserve/4, c.disk.room.Short()
+	enough := reserve + reserve/4
 	c.disk.room = placement.Room{Spare: store.SpareBytes(usage), Reserve: int64(reserve)}
-	c.copy.urgent = c.copy.urgent || c.disk.room.Short() != wasShort
 	switch {
 	case !c.disk.full && usage.AvailBytes < reserve:
 		c.disk.full = true

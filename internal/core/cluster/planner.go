@@ -18,6 +18,9 @@ const (
 	steadyTime = 3 * time.Second
 	// awayTime is longer than most restarts take.
 	awayTime = 5 * time.Second
+	// shortTime is how long a disk must be short of room before replicas leave it. A compaction or another
+	// program's scratch file may pass sooner, and the moves there and back would cost more than the wait.
+	shortTime = awayTime
 	// busyPinTime is how long a busy shard's leader stays after a move.
 	busyPinTime = 30 * time.Second
 	// A load is level once it has stayed within levelFactor of one value for levelTime. One that has ended is not, since it halves each second.
@@ -35,9 +38,9 @@ type planner struct {
 	idleAt      time.Duration
 }
 
-// isAlike overlooks changes of the free space, which never rests, unless they cross a mark.
+// isAlike overlooks changes of the free space, which never rests, unless they make room for a replica.
 func isAlike(a, b placement.Health) bool {
-	isRoomAlike := a.Room.Short() == b.Room.Short() && a.Room.Fits(0) == b.Room.Fits(0)
+	isRoomAlike := a.Room.Fits(0) == b.Room.Fits(0)
 	a.Room = b.Room
 	return isRoomAlike && a == b
 }
@@ -111,8 +114,9 @@ func (o *catalogLeadership) health() map[uint64]placement.Health {
 		up := o.isUp(id)
 		health[member.ID] = placement.Health{
 			Up: up, Steady: up && c.awake-a.steadySince >= steadyTime, DiskFull: a.diskFull, Room: a.room,
-			Away: c.awake-a.heard > awayTime,
-			Lost: c.awake-a.heard > c.config.RebuildAfter+missedReports*c.reportGap(),
+			StaysShort: a.shortSince != 0 && c.awake-a.shortSince >= shortTime,
+			Away:       c.awake-a.heard > awayTime,
+			Lost:       c.awake-a.heard > c.config.RebuildAfter+missedReports*c.reportGap(),
 		}
 	}
 	return health

@@ -33,7 +33,7 @@ func TestAFillingDiskLosesItsReplicasBeforeItRefusesAWrite(t *testing.T) {
 	r := foundAndSpread(t, 4)
 	filling := r.nodes[3]
 	filling.Disk.TotalBytes, filling.Disk.FilledBytes = 4<<30, 2<<30-300<<20
-	r.within(10*time.Second, "its replicas have left", func() bool {
+	r.within(15*time.Second, "its replicas have left", func() bool {
 		require.False(t, r.refusesWrites())
 		return filling.Stats().Replicas == 0
 	})
@@ -41,6 +41,19 @@ func TestAFillingDiskLosesItsReplicasBeforeItRefusesAWrite(t *testing.T) {
 	require.Zero(t, filling.Stats().Replicas)
 	filling.Disk.FilledBytes = 0
 	r.within(10*time.Second, "replicas are back", func() bool { return filling.Stats().Replicas >= 6 })
+}
+
+func TestADiskThatIsFullForAMomentKeepsItsReplicas(t *testing.T) {
+	r := foundAndSpread(t, 4)
+	full := r.nodes[3]
+	before := full.MembershipChanges()
+	for range 3 {
+		full.Disk.NearlyFull++
+		r.Run(3 * time.Second)
+		full.Disk.NearlyFull--
+		r.Run(2 * time.Second)
+	}
+	require.Equal(t, before, full.MembershipChanges())
 }
 
 func TestAFullDiskIsRelievedByANewNode(t *testing.T) {
@@ -65,7 +78,7 @@ func TestAFullReplicaThatIsMovingAwayStillRefusesGrowth(t *testing.T) {
 	full, spare := r.nodes[2], r.nodes[3]
 	full.Disk.NearlyFull++
 	spare.Disk.Stuck++
-	r.Run(2 * time.Second)
+	r.Run(8 * time.Second)
 	require.Contains(t, r.advice(), "Its replicas are moving")
 	require.True(t, r.leader(shard).DiskFull(shard), "a replica that is moving away fills its disk")
 	spare.Disk.Stuck--

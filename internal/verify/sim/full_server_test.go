@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
 // leaveNoRoomForMoves leaves each disk enough for writes, but not for another replica.
@@ -52,7 +54,7 @@ func TestACampaignGoesOnBesideAFullServer(t *testing.T) {
 		w.stockJobs()
 		full := w.servers[5]
 		full.Disk.NearlyFull++
-		w.task.Sleep(10*time.Second, 10*time.Second)
+		w.task.Sleep(15*time.Second, 15*time.Second)
 		require.Zero(t, w.runJobs(w.newClientAt(full), 1200), "a full server holds up a campaign")
 		require.EqualValues(t, 2400, w.operator.must(w.task, wire.Request{Op: wire.OpCount, Pattern: encode("result", tuple.Int)}).Count)
 	})
@@ -80,4 +82,25 @@ func TestClaimsAvoidShardsThatCannotStoreTheirResults(t *testing.T) {
 			worker.must(w.task, wire.Request{Op: wire.OpFinish, Claim: &claim})
 		}
 	})
+}
+
+// The disk fault of Run mostly ends before replicas move. This one lasts, and a node dies while they do.
+func TestMovesOffAFullDiskLoseNothing(t *testing.T) {
+	lasting := mishap{"lasting full disk", func(s *simulation, t *world.Task, v *server) {
+		before := v.node.Cluster().MembershipChanges()
+		v.Disk.NearlyFull++
+		s.require(t.Await(progressTime, func() bool { return v.node.Cluster().MembershipChanges() > before }), "no replica leaves a full disk", s.openCalls)
+		t.Sleep(0, time.Second)
+		victim := world.Pick(s.World, s.servers...)
+		victim.outage(t, world.Pick(s.World, victim.Kill, victim.powerOff))
+		t.Sleep(0, 3*time.Second)
+		v.Disk.NearlyFull--
+	}}
+	for seed := range *diskSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			replicas := []int{3, 3, 5}[seed%3]
+			strikeDisksTwice(t, seed, shape{nodes: replicas + 1, replicas: replicas, shards: 4, logBytes: 16 << 10, rebuildAfter: time.Minute}, lasting)
+		})
+	}
 }

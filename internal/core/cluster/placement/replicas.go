@@ -19,6 +19,8 @@ type Health struct {
 	Steady   bool
 	DiskFull bool
 	Room     Room
+	// StaysShort is set once Room has been short for some seconds.
+	StaysShort bool
 }
 
 // Bounds on the moves in progress, so that copying never crowds out requests.
@@ -37,8 +39,9 @@ type node struct {
 	id         uint64
 	host, zone int // numbered from 1; zone 0 is none
 	// keeps is false if the node's replicas must go, and takes if it can be given none.
-	keeps, takes   bool
-	up, away, full bool
+	keeps, takes     bool
+	up, away         bool
+	full, staysShort bool
 	// room is what will be left once the moves that are under way or planned have ended.
 	room              Room
 	replicas          int
@@ -69,7 +72,7 @@ func newLayout(members []catalog.Member, health func(id uint64) Health) *layout 
 		host, _, _ := net.SplitHostPort(member.Addr) // an odd address counts as the unnamed host
 		n := &node{
 			id: member.ID, host: number(host), zone: number(member.Zone), up: h.Up, away: h.Away || h.Lost,
-			keeps: member.Stores() && !h.Lost, takes: member.Stores() && h.Up && !h.DiskFull, full: h.DiskFull, room: h.Room,
+			keeps: member.Stores() && !h.Lost, takes: member.Stores() && h.Up && !h.DiskFull, full: h.DiskFull, staysShort: h.StaysShort, room: h.Room,
 		}
 		l.nodes, l.byID[n.id] = append(l.nodes, n), n
 	}

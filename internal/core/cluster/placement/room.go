@@ -21,7 +21,7 @@ type Room struct {
 
 func (r Room) isKnown() bool { return r.Reserve > 0 }
 
-// Short reports whether the member should give up replicas.
+// Short reports whether the disk is short of room.
 func (r Room) Short() bool { return r.Spare < 0 }
 
 // Fits reports whether a replica would leave the disk a reserve's worth of growth before it is short of room.
@@ -68,7 +68,8 @@ func (l *layout) makeRoom(group *catalog.Group, shard Shard, voters []*node) (pl
 		return 0, nil
 	}
 	for place, from := range voters {
-		if !from.room.Short() || from.leaving >= maxLeaving {
+		// While the disk still takes writes, there is time to move at the pace of a join.
+		if !from.staysShort || !from.room.Short() || from.leaving >= maxLeaving || !from.full && !from.mayGiveUp(shard) {
 			continue
 		}
 		others := without(voters, place)

@@ -35,7 +35,7 @@ func (d *disks) health(id uint64) Health {
 			spare -= d.shards[g].Bytes
 		}
 	}
-	return Health{Up: true, Steady: true, DiskFull: spare < -testReserve/2, Room: Room{spare, testReserve}}
+	return Health{Up: true, Steady: true, DiskFull: spare < -testReserve/2, Room: Room{spare, testReserve}, StaysShort: spare < 0}
 }
 
 // settle plans once more while each plan's moves are under way.

@@ -21,7 +21,7 @@ var roomBugs = []Bug{
 	},
 	{
 		Name:  "replicas-stay-on-a-full-disk",
-		edits: []edit{{"internal/core/cluster/placement/room.go", "if !from.room.Short() ||", "if true ||"}},
+		edits: []edit{{"internal/core/cluster/placement/room.go", "if !from.staysShort ||", "if true ||"}},
 		test:  goTest{simulation, "TestACampaignGoesOnBesideAFullServer", "a full server holds up a campaign"},
 	},
 	{
