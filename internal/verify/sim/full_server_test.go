@@ -89,7 +89,7 @@ func TestMovesOffAFullDiskLoseNothing(t *testing.T) {
 	lasting := mishap{"lasting full disk", func(s *simulation, t *world.Task, v *server) {
 		before := v.node.Cluster().MembershipChanges()
 		v.Disk.NearlyFull++
-		s.require(t.Await(progressTime, func() bool { return v.node.Cluster().MembershipChanges() > before }), "no replica leaves a full disk", s.openCalls)
+		s.require(t.Await(15*time.Second, func() bool { return v.node.Cluster().MembershipChanges() > before }), "no replica leaves a full disk", s.openCalls)
 		t.Sleep(0, time.Second)
 		victim := world.Pick(s.World, s.servers...)
 		victim.outage(t, world.Pick(s.World, victim.Kill, victim.powerOff))
