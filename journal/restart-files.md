@@ -29,7 +29,7 @@ The exit code cannot decide. A handler that writes and exits with 0 looks like o
 
 I first wanted the program itself to exit after the write. But the usual job is a shell script without a trap, which dies at once while its simulation goes on to write. So the worker looks again when the whole session has ended, unless that took SIGKILL. Such jobs get 10 s for it, and not 2.
 
-What is left open, all for writes in place only:
+[A later test](breaking-saves.md#torn-states) closed the gaps of a full disk and of a crash behind a dead script. What was left open here, all for writes in place only:
 
 - A writer that is killed, or meets a full disk, while its script runs on for a second.
 - A writer that crashes in its handler behind a script that has already died, or that a scheduler's SIGTERM hits after the worker's.

@@ -4,6 +4,10 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 
 | Bug | Kind | State |
 |--:|---|---|
+| 2460 | Loss | [Open](2460-results-in-a-buffer.md); no fix is known |
+| 2461 | Wrong answer | [Open](2461-torn-write-in-place.md); only refusing writes in place would fix it |
+| 2462 | Loss | [Open](2462-undone-take-drops-a-save.md); it costs only time |
+| 2450 to 2459 | Loss, Wrong answer, Hang | [Fixed](../breaking-saves.md) in 0.6 |
 | 2320 | Loss | [Fixed](../bugs/2320-child-repeats-an-unseen-write.md) in 0.6 |
 | 2363 | Loss | [Fixed](../bugs/2363-delayed-cancel.md) in 0.6 |
 | 2362 | Wrong answer | [Fixed](../bugs/2362-large-loads-share-a-few-rows.md) in 0.6 |
