@@ -122,9 +122,7 @@ class Saves:
                 fetch.get_state(self._space, self._claim, self._saved, sink.write)
         except NoValue:
             if fetch.is_last_state(self._space, self._claim, self._saved):
-                warn(
-                    "the cluster has lost a job's saved state, so that job starts from the beginning"
-                )
+                warn("the cluster has lost this job's state, so it starts from the beginning")
                 self._saved = None
                 return False
             if not self._made:
