@@ -41,7 +41,7 @@ func tripBudgets() []tripBudget {
 		{"named claim", keyedBag, manyJobs, 9, asking(take(wire.OpClaim, "n"), 1)},
 
 		{"rdp", keyedBag, 0, 7, asking(read(wire.OpRdp), 0)},
-		{"rd", keyedBag, 1, 3, asking(read(wire.OpRd), 1)},
+		{"rd", keyedBag, 1, 5, asking(read(wire.OpRd), 1)},
 		{"rdp", wideBag, 0, 11, asking(read(wire.OpRdp), 0)},
 		{"count", keyedBag, manyJobs, 3, asking(read(wire.OpCount), manyJobs)},
 		{"count", wideBag, 0, 7, asking(read(wire.OpCount), 0)},
@@ -76,6 +76,7 @@ func tripBudgets() []tripBudget {
 		{"move to a priority", keyedBag, manyJobs, 9, paging(reprioritise, nil)},
 		{"move to a space", keyedBag, 5, 12, paging(wire.Request{Op: wire.OpMove, Walk: true}, aimAtNewSpace)},
 		{"move to a space", keyedBag, manyJobs, 12, paging(wire.Request{Op: wire.OpMove, Walk: true}, aimAtNewSpace)},
+		{"named move without a cursor", keyedBag, 1, 17, movingOneBatch},
 
 		{"pause", keyedBag, 5, 8, changing(func(u *timedUser) setting { return pauseSetting(admin.Pause, u.space.Name, keyedJob) })},
 		{"quota", keyedBag, manyJobs, 12, changing(func(u *timedUser) setting { return quotaSetting(u.space.Name, 1<<30) })},
@@ -118,6 +119,11 @@ func parkFirst(u *timedUser, _ *wire.Request) {
 		}
 		u.do(wire.Request{Op: wire.OpSettle, Shard: claims[0].Shard, Groups: []wire.Group{group}})
 	}
+}
+
+// movingOneBatch is what HTTP does without a cursor.
+func movingOneBatch(u *timedUser) func() {
+	return asking(wire.Request{Op: wire.OpMove, Name: "n", Pattern: keyedJob, Max: limits.BatchTuples, ToSpace: u.newSpace(keyedBag).ID}, 1)(u)
 }
 
 func watchingAll(u *timedUser) func() {

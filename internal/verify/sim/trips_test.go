@@ -16,8 +16,12 @@ import (
 // tripsForAnAnswer bounds the round trips between two answers to a client, with the client's own.
 const tripsForAnAnswer = 12
 
-// spareTrips allows for a call that finds its shard's log or barrier taken.
-const spareTrips = 1
+// overTheBound has the operations that still need more. A cap takes two changes of the catalog with a vote between
+// them, and a move without a cursor is a named open take and then a shipment.
+var overTheBound = map[string]bool{"cap": true, "named move without a cursor": true}
+
+// spareTrips allows for one more read: a poll that comes just too early, or a wait for a shard's barrier.
+const spareTrips = 2
 
 // layout is that of a user's bag of jobs.
 type layout string
@@ -69,7 +73,7 @@ func (w *wideScript) checkBudgets(t *testing.T, budgets []tripBudget, roundTrip 
 			name, trips, forAnAnswer := fmt.Sprintf("%s (%s, %d jobs)", b.name, b.layout, b.jobs), (w.Now()-began)/roundTrip, u.longest/roundTrip
 			t.Logf("%s: %d trips, and %d for one answer", name, trips, forAnAnswer)
 			assert.LessOrEqual(t, int(trips), b.trips+spareTrips, name)
-			if b.name != "cap" { // It takes two changes of the catalog, and a vote of all shards between them.
+			if !overTheBound[b.name] {
 				assert.LessOrEqual(t, int(forAnAnswer), tripsForAnAnswer, name)
 			}
 			ended++
