@@ -10,6 +10,9 @@
  *   2. A copy that ends after it has saved takes the holder with it, since the holder does not descend from that save.
  *   3. The entry that accepts a save dooms the one before. The entry that ends the job dooms the last one, and ends both claims.
  *   4. A job is handed back, parked or counted for its group only when its last claim ends.
+ *   5. A copy may be made to yield. Until it has saved, its holder may then save too, which ends the copy.
+ *   6. A new copy may replace the present one. If that has saved, it becomes the holder. A worker that holds the job
+ *      and gets its new copy keeps only that.
  *
  * Checked: the stored state never goes back, is whole, and is at least every confirmed one. The run that may save can always
  * read the state that it began from. The job counts once, for its group too, with only the winner's value. No value outlives the
@@ -26,6 +29,9 @@
  *   EARLY_HAND_BACK  the holder's ending hands the job back although its copy runs
  *   COPY_CHARGED     a copy's failure costs a try
  *   LOSSES_STAY      a save does not clear the job's losses
+ *   YIELDS_LATE      a copy yields even after it has saved
+ *   YIELDER_STAYS    a holder's save does not end the copy that yields
+ *   SAVER_REPLACED   a copy that has saved is replaced like any other, and its holder stays
  */
 #ifndef RUNS
 #define RUNS 3
@@ -42,6 +48,7 @@ mtype = { waiting, claimed, parked, done };
 mtype job = waiting;
 byte holder = NONE, copy = NONE, saved = NONE, runs, failures, losses, chosen = NONE;
 byte used[RUNS];
+bool yields;
 bool exists[RUNS * SAVES], has_result_value[RUNS];
 byte results, group_reports;
 
@@ -97,12 +104,12 @@ inline give_up(r, fails, is_lost) {
      :: else
      fi;
 #endif
-     end_claim(r); copy = NONE
+     end_claim(r); copy = NONE; yields = false
   :: else ->
      end_claim(r);
      failures = failures + fails; holders_failures = holders_failures + fails;
      losses = losses + is_lost; losses_in_a_row = losses_in_a_row + is_lost;
-     holder = copy; copy = NONE;
+     holder = copy; copy = NONE; yields = false;
 #ifdef EARLY_HAND_BACK
      hand_back()
 #else
@@ -118,8 +125,10 @@ inline give_up(r, fails, is_lost) {
 #define MAY_SAVE(r) IN_FORCE(r)
 #elif defined(UNFENCED)
 #define MAY_SAVE(r) (YOUNGEST == (r) || !IN_FORCE(r))
+#elif defined(YIELDS_LATE)
+#define MAY_SAVE(r) (YOUNGEST == (r) || holder == (r) && yields)
 #else
-#define MAY_SAVE(r) (YOUNGEST == (r))
+#define MAY_SAVE(r) (YOUNGEST == (r) || holder == (r) && yields && used[copy] == 0)
 #endif
 #ifdef NO_SERIAL
 #define IS_NEW(r, s) (saved != VALUE(r, s))
@@ -135,6 +144,12 @@ inline give_up(r, fails, is_lost) {
 /* A save that has been sent stays on its way, so it may arrive any number of times. */
 inline apply_save(r, s) {
   assert(state_at[VALUE(r, s)] >= STORED);
+#ifndef YIELDER_STAYS
+  if
+  :: holder == r && yields -> end_claim(copy); copy = NONE; yields = false
+  :: else
+  fi;
+#endif
   if
   :: saved != NONE -> exists[saved] = false
   :: else
@@ -180,7 +195,7 @@ active [RUNS] proctype worker() {
        fi;
        holder = NONE; copy = NONE;
 #endif
-       has_result_value[me] = true
+       yields = false; has_result_value[me] = true
      }
   :: d_step { IN_FORCE(me) -> give_up(me, 1, 0) }  /* it fails */
   :: d_step { IN_FORCE(me) -> give_up(me, 0, 1) }  /* its claim runs out */
@@ -194,11 +209,27 @@ active [RUNS] proctype worker() {
 #define IS_STILL_CHOSEN (chosen != NONE && chosen == holder)
 #endif
 
+/* A copy begins, in place of the one that the job may have. The choice of that one may be stale too, which only misses. */
+inline begin_copy(is_yielding) {
+  if
+#ifdef SAVER_REPLACED
+  :: copy != NONE -> end_claim(copy)
+#else
+  :: copy != NONE && used[copy] > 0 -> end_claim(holder); holder = copy
+  :: copy != NONE && used[copy] == 0 -> end_claim(copy)
+#endif
+  :: else
+  fi;
+  begin_run(copy); yields = is_yielding
+}
+
 active proctype leader() {
   do
   :: d_step { job == waiting && runs < RUNS -> job = claimed; begin_run(holder) }
-  :: d_step { holder != NONE && copy == NONE -> chosen = holder }
-  :: d_step { IS_STILL_CHOSEN && copy == NONE && runs < RUNS -> begin_run(copy) }
+  :: d_step { holder != NONE -> chosen = holder }
+  :: d_step { IS_STILL_CHOSEN && runs < RUNS -> begin_copy(false) }
+  :: d_step { IS_STILL_CHOSEN && runs < RUNS -> begin_copy(true) }
+  :: d_step { IS_STILL_CHOSEN && runs < RUNS -> begin_copy(false); end_claim(holder); holder = copy; copy = NONE }  /* the holder's own worker */
   :: d_step { job == parked -> job = waiting; failures = 0; holders_failures = 0; losses = 0; losses_in_a_row = 0 }  /* a requeue */
   od
 }
