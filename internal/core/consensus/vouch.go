@@ -24,7 +24,7 @@ import (
 // But after a promotion, joint or not, a majority of the voters before it does, since that meets every majority of
 // both. So a move survives the loss of the old or the new voter together with the other's reboot.
 //
-// From five voters on, the rule also does without one whose disk is gone or known to be bad, once it has waited for goneTicks.
+// From five voters on, the rule also does without one that has been silent for goneTicks, unless another's disk is known to be bad.
 // Then a cluster returns from a power cut that one machine has not survived. Every majority has two of the other voters
 // of five, so that allows for one further disk that has gone back unseen, or for two of seven.
 //
@@ -75,8 +75,9 @@ type vouching struct {
 	fence uint64
 	// memberships are the newest one committed, and then those in some log after it.
 	memberships []Membership
-	// began is the host's tick at the first round.
-	began, ticks int
+	// silentSince has the host's tick at each replica's last answer in any round, or else at the first ask of it.
+	silentSince map[uint64]int
+	ticks       int
 	// disputed is set if the answers were enough, but showed a dispute.
 	disputed bool
 }
@@ -124,7 +125,7 @@ func (r *replica) takesOperatorsWord() bool {
 }
 
 func (r *replica) newVouching() *vouching {
-	return &vouching{poll: poll{r: r}, memberships: r.knownMemberships(), began: r.host.ticks}
+	return &vouching{poll: poll{r: r}, memberships: r.knownMemberships(), silentSince: map[uint64]int{}}
 }
 
 // isKnownOlder reports whether the disk has surely gone back in time, is damaged, or is a superseded copy.
@@ -187,6 +188,9 @@ func (v *vouching) ask() {
 		committed := !m.Learner || m.ID <= v.memberships[0].Index
 		if committed && !slices.Contains(asked, m.ID) {
 			asked = append(asked, m.ID)
+			if _, wasAsked := v.silentSince[m.ID]; !wasAsked {
+				v.silentSince[m.ID] = r.host.ticks
+			}
 			v.sendAsk(m, v.fence)
 		}
 	}
@@ -268,7 +272,7 @@ func (v *vouching) receive(from NodeID, m *message, p past) {
 	if LossBetween(a.last.term, v.r.commitTerm()) {
 		a.memberships = nil // They are older than this replica's, or of the lost time.
 	}
-	v.answers[m.from] = a
+	v.answers[m.from], v.silentSince[m.from] = a, v.r.host.ticks
 	if h := v.r.host; h.starts.ancestry.lacks(a.witnessed[h.config.Self]) && !h.beginMending() {
 		return
 	}
@@ -317,6 +321,12 @@ func (v *vouching) silent(m Member) bool {
 	return !answered && m.ID != v.r.id
 }
 
+// isGone reports whether m has been silent for goneTicks. One that is only the slowest of a round is not.
+func (v *vouching) isGone(m Member) bool {
+	since, wasAsked := v.silentSince[m.ID]
+	return v.silent(m) && wasAsked && v.r.host.ticks-since >= goneTicks
+}
+
 // isMissing reports whether m is silent, or its disk is known to be bad.
 func (v *vouching) isMissing(m Member) bool {
 	if m.ID == v.r.id {
@@ -335,7 +345,7 @@ func (v *vouching) weigh(membership Membership) (enough, needsFence bool) {
 	votedBefore := func(m Member) bool { return m.ID != membership.Promoted && !m.Incoming }
 	soundBefore := membership.countVoters(func(m Member) bool { return v.answers[m.ID].sound && votedBefore(m) })
 	enough = silent == 0 || sound > voters/2 || soundBefore > membership.countVoters(votedBefore)/2 ||
-		voters >= spareVoters && membership.countVoters(v.isMissing) <= 1 && r.host.ticks-v.began >= goneTicks
+		voters >= spareVoters && membership.countVoters(v.isMissing) == 1 && membership.countVoters(v.isGone) == 1
 	switch {
 	case !membership.votes(r.id):
 		return enough, false

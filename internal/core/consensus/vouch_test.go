@@ -129,6 +129,26 @@ func TestFourOfFiveKeepWhatTheFifthAndAnOlderDiskHadConfirmed(t *testing.T) {
 	require.Equal(t, 5, older.machines[0].count)
 }
 
+// The witness answers all along, so it is not silent, however long the others have waited for two nodes that are cut off.
+func TestFourOfFiveWaitForAWitnessThatHasJustAnswered(t *testing.T) {
+	w := newWorld(t, 1, 5, 5, 1)
+	witness, first, second := w.nodes[0], w.nodes[1], w.nodes[2]
+	firstBackup, secondBackup := first.backup(), second.backup()
+	w.isolate(w.nodes[3])
+	w.isolate(w.nodes[4])
+	w.write(0, 5, 100)
+	first.restore(firstBackup, true)
+	second.restore(secondBackup, true)
+	w.run(time.Minute)
+
+	w.drop = func(from, _ *node, _ *message) bool { return from == witness }
+	w.heal()
+	w.run(3 * time.Second)
+	w.drop = nil
+	w.until("the repair", 2*time.Second, w.settled)
+	require.Equal(t, 5, first.machines[0].count)
+}
+
 func TestFourOfFiveWaitIfADiskIsKnownToBeOlder(t *testing.T) {
 	w := newWorld(t, 1, 5, 5, 1)
 	known, unseen := w.nodes[1], w.nodes[2]
