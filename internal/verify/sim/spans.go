@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -15,6 +16,8 @@ import (
 type spans struct {
 	// applied is the highest index that any replica of each shard has applied.
 	applied map[uint32]uint64
+	// logged has each shard's wide bags by space, as of that entry. A bag may widen before the checker knows of it.
+	logged map[uint32]map[uint64][]command.WideBag
 	// homes has the span of each wide bag, and parts the shards on which it has a part that has not closed.
 	homes map[*knownBag]*command.WideBag
 	parts map[*knownBag]map[uint32]bool
@@ -23,7 +26,10 @@ type spans struct {
 }
 
 func newSpans() spans {
-	return spans{applied: map[uint32]uint64{}, homes: map[*knownBag]*command.WideBag{}, parts: map[*knownBag]map[uint32]bool{}}
+	return spans{
+		applied: map[uint32]uint64{}, logged: map[uint32]map[uint64][]command.WideBag{},
+		homes: map[*knownBag]*command.WideBag{}, parts: map[*knownBag]map[uint32]bool{},
+	}
 }
 
 // checkSpans is given each entry that a replica on v has applied.
@@ -35,13 +41,12 @@ func (v *server) checkSpans(shard uint32, index uint64, m *machine.Machine) {
 	s.spans.applied[shard] = index
 	s.values.note(shard, s.space, m)
 	s.saving.note(shard, m)
+	s.spans.noteWideBags(shard, m)
 	for _, bag := range s.widths.bags {
 		if !bag.findHome(view) {
 			continue
 		}
-		if *bag.home == shard {
-			s.noteSpan(bag, m.Spans.Span(bag.space, bag.signature))
-		} else {
+		if s.noteSpan(bag, s.spans.loggedSpan(bag)); *bag.home != shard {
 			s.notePart(bag, shard, m)
 		}
 		for part := range uint32(s.shape.shards) {
@@ -50,6 +55,23 @@ func (v *server) checkSpans(shard uint32, index uint64, m *machine.Machine) {
 			}
 		}
 	}
+}
+
+func (s *spans) noteWideBags(shard uint32, m *machine.Machine) {
+	bags := map[uint64][]command.WideBag{}
+	for _, space := range m.Spans.WideSpaces() {
+		bags[space] = m.Spans.WideBags(space)
+	}
+	s.logged[shard] = bags
+}
+
+// loggedSpan returns the span that a bag had after its home's last entry, or nil.
+func (s *spans) loggedSpan(bag *knownBag) *command.WideBag {
+	bags := s.logged[*bag.home][bag.space]
+	if i := slices.IndexFunc(bags, func(b command.WideBag) bool { return bytes.Equal(b.Signature, bag.signature) }); i >= 0 {
+		return &bags[i]
+	}
+	return nil
 }
 
 // findHome reports false for a keyed bag, and while the space is unknown.
