@@ -61,15 +61,64 @@ func (w *wideScript) countJobs(space uint64) uint64 {
 	return w.operator.mustInsist(w.task, wire.Request{Op: wire.OpCount, Space: space, Pattern: keyedJob}).Count
 }
 
-// walk makes all the steps of a request.
-func (w *wideScript) walk(request wire.Request) (count uint64) {
+// walk makes all the steps of a request. longest is the longest wait for one answer.
+func (w *wideScript) walk(request wire.Request) (count uint64, longest time.Duration) {
 	request.Pattern, request.Max, request.Walk = keyedJob, limits.BatchTuples, true
 	for {
+		began := w.Now()
 		reply := w.operator.mustInsist(w.task, request)
-		count, request.Cursor = count+reply.Count, reply.Cursor
+		count, longest, request.Cursor = count+reply.Count, max(longest, w.Now()-began), reply.Cursor
 		if reply.EndsWalk() {
-			return count
+			return count, longest
 		}
+	}
+}
+
+// This is stricter than the table of budgets, which rounds down and gives the nodes more memory.
+func TestMovesCancelsAndRequeuesKeepToTheirBudgetsOfRoundTrips(t *testing.T) {
+	for _, shards := range []int{64, 256} {
+		for _, roundTrip := range []time.Duration{100 * time.Millisecond, 400 * time.Millisecond} {
+			t.Run(fmt.Sprint(shards, " shards, ", roundTrip), func(t *testing.T) {
+				playAtADistance(t, 1, shards, func(w *wideScript) {
+					type budget struct {
+						name        string
+						request     wire.Request
+						jobs, trips int
+					}
+					var budgets []budget
+					for _, jobs := range []int{0, 5, 600} {
+						cancel, parked := cancelAll, w.keyedSpace(jobs)
+						cancel.Space = w.keyedSpace(jobs)
+						w.parkAll(parked, jobs)
+						budgets = append(budgets,
+							budget{"move to a space", wire.Request{Op: wire.OpMove, Space: w.keyedSpace(jobs), ToSpace: w.keyedSpace(0)}, jobs, 13},
+							budget{"move to a priority", wire.Request{Op: wire.OpMove, Space: w.keyedSpace(jobs), ToPriority: new(uint8(1))}, jobs, 10},
+							budget{"cancel", cancel, jobs, 7},
+							budget{"requeue", wire.Request{Op: wire.OpRequeue, Space: parked}, jobs, 7})
+					}
+					w.slowDown(roundTrip)
+					for _, b := range budgets {
+						began := w.Now()
+						count, longest := w.walk(b.request)
+						trips, forAnAnswer := float64(w.Now()-began)/float64(roundTrip), float64(longest)/float64(roundTrip)
+						t.Logf("%s of %d: %.1f trips, and %.1f for one answer", b.name, b.jobs, trips, forAnAnswer)
+						require.EqualValues(t, b.jobs, count, b.name)
+						require.LessOrEqual(t, trips, float64(b.trips), b.name)
+						require.LessOrEqual(t, forAnAnswer, float64(tripsForAnAnswer), b.name)
+						if b.request.ToSpace != 0 {
+							require.EqualValues(t, b.jobs, w.countJobs(b.request.ToSpace))
+						}
+					}
+				})
+			})
+		}
+	}
+}
+
+func (w *wideScript) parkAll(space uint64, jobs int) {
+	for i := range jobs {
+		claim := w.operator.mustInsist(w.task, wire.Request{Op: wire.OpClaim, Space: space, Pattern: encode("job", i), Lease: &wire.Lease{Tries: 1}})
+		w.operator.mustInsist(w.task, wire.Request{Op: wire.OpFail, Space: space, Claim: &claim.Claims[0]})
 	}
 }
 
@@ -132,7 +181,7 @@ func TestNoMatchEscapesTheStepsByAnUpdateOrANewPriority(t *testing.T) {
 				}
 				request.Cursor = w.operator.must(w.task, request).Cursor
 				w.operator.must(w.task, c.meanwhile)
-				count := w.walk(request)
+				count, _ := w.walk(request)
 				require.EqualValues(t, 10, count)
 			})
 		})
@@ -219,7 +268,7 @@ func TestAMoveLeavesWhatAnotherHasMovedOnBeforeItsLastStep(t *testing.T) {
 			moved, move.Cursor = reply.Count, reply.Cursor
 		}
 		require.EqualValues(t, 1, w.operator.must(w.task, wire.Request{Op: wire.OpMove, Pattern: keyedJob, ToPriority: new(uint8(5))}).Count)
-		again := w.walk(move)
+		again, _ := w.walk(move)
 		require.Zero(t, again)
 	})
 }
