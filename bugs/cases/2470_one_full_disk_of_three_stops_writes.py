@@ -16,7 +16,10 @@ subprocess.run(["mount", "-t", "tmpfs", "-o", "size=600m,mode=700", "tmpfs", dis
 with Cluster(shards=8, dirs={2: disk / "node"}) as c:
     c.http().must("out", tuple=["before", 1])
     usage = os.statvfs(disk)
-    subprocess.run(["fallocate", "-l", str(usage.f_bavail * usage.f_frsize - (100 << 20)), disk / "filler"], check=True)
+    subprocess.run(
+        ["fallocate", "-l", str(usage.f_bavail * usage.f_frsize - (100 << 20)), disk / "filler"],
+        check=True,
+    )
     if os.environ.get("CONTROL"):
         c.kill(2)
     time.sleep(8)
