@@ -13,13 +13,13 @@ Consensus is unchanged, so there is no new model. Nothing moves for room until t
 
 | On real processes, with a tmpfs as the disk, on four shared cores | Result |
 |---|---|
-| Six nodes, one left 150 MiB: jobs a second when healthy, and in the third 10 s | FIGURES |
+| Six nodes, one left 150 MiB: jobs a second when healthy, and in the third 10 s | Before: 205 and 100. After: 270 and 254, in one run each |
 | Four nodes with 80 MiB of tuples, one filled to 0 bytes | Every shard takes writes after 6.3 s, and all tuples are there |
 | Four nodes of 0.5, two upgraded, one of those left 100 MiB | 6 of 32 writes pass and nothing moves. All pass 5.7 s after the last upgrade |
 
 ## What failed
 
-The first version moved replicas at once. The fault check's disk faults then broke its bound of 5 s in two runs of two (`--faults nearly-full,full-disk,filling-disks --duration 60s --seed 2949334961`, four cores), and passed without the moves. A disk that was full for one second cost ten seconds of moves there and back, and disks that filled one after another were given each other's replicas just before they were killed. Now a disk must stay short for 5 s, and one that still takes writes gives up busy replicas at the pace of a join. That run then passed.
+The first version moved replicas at once. The fault check's disk faults then broke its bound of 5 s in two runs of two (`--faults nearly-full,full-disk,filling-disks --duration 60s --seed 2949334961`, four cores), and passed without the moves. A disk that was full for one second cost ten seconds of moves there and back, and disks that filled one after another were given each other's replicas just before they were killed. Now a disk must stay short for 5 s, and one that still takes writes gives up busy replicas at the pace of a join. That run then passed. An early run of 1830's own case also missed its 70%, with 158 of 253 jobs a second, while compilers shared its cores.
 
 Most of that check's disk faults now end before anything moves. So `TestMovesOffAFullDiskLoseNothing` in the simulation and `TestWorkersFinishTheirCampaignBesideAFullServer` among the scenarios keep a disk full for longer. Many moves and several crashes at once may still pass the bound on so few cores.
 
