@@ -83,7 +83,8 @@ type host struct {
 
 // Host runs the machines that [Run] assigns on in, and reports on out.
 func Host(ctx context.Context, in io.Reader, out io.Writer) error {
-	h := &host{isInterrupted: func() bool { return ctx.Err() != nil }}
+	var isToldToStop atomic.Bool // The end of the input may come before the signal.
+	h := &host{isInterrupted: func() bool { return ctx.Err() != nil || isToldToStop.Load() }}
 	if err := gob.NewDecoder(in).Decode(&h.assignment); err != nil {
 		return err
 	}
@@ -106,6 +107,7 @@ func Host(ctx context.Context, in io.Reader, out io.Writer) error {
 	over := make(chan struct{})
 	go func() {
 		_, _ = io.Copy(io.Discard, in) // an error is an end too
+		isToldToStop.Store(true)
 		h.stop(ctx, machines)
 		living.Wait()
 		close(over)
