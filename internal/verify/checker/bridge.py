@@ -93,7 +93,7 @@ def serve(q):
         case "top":
             return {"tuples": space.top(*p, field=q["field"], limit=q["max"], lowest=q.get("lowest", False), **timed)}
         case "requeue":
-            return {"requeued": space.requeue(*p, **timed)}
+            return {"requeued": space.requeue(*p, afresh=q.get("afresh", False), **timed)}
         case "move":
             return {"moved": space.move(*p, priority=q.get("priority"), to_space=q.get("to_space"), **timed)}
         case "cancel":

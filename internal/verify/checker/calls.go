@@ -136,7 +136,8 @@ type Req struct {
 	Claims               []string // of a finish of several
 	Reads, After         []Tup
 	Then                 Tup // makes Tuples a group
-	AllowParked          bool
+	AllowParked, Afresh  bool
+	Mark                 Mark
 	Keep, Size           int
 	Ref                  string
 	Job                  Tup // the claimed tuple, for the record only
@@ -152,6 +153,7 @@ type Resp struct {
 	N         int   // moved, removed, requeued or taken back
 	Cursor    string
 	Refs      []string
+	Mark      Mark
 }
 
 // Job is what is said of a claimed or parked tuple. A read that was not made is the empty tuple.
@@ -309,6 +311,10 @@ func viaLibrary(ctx context.Context, client *sl.Client, q Req) Resp {
 		}
 		err = c.Wait(ctx, p, opts...)
 	case "requeue":
+		if q.Afresh {
+			a.N, err = c.RequeueAfresh(ctx, p)
+			break
+		}
 		a.N, err = c.Requeue(ctx, p)
 	case "move":
 		a.N, err = c.Move(ctx, p, append(schedule, sl.ToSpace(q.To))...)
@@ -400,7 +406,7 @@ func (q Req) body() map[string]any {
 	for k, v := range map[string]any{"id": q.ID, "claim": q.Claim, "claims": q.Claims, "pattern": q.Pat, "tuples": q.Tuples, "updates": q.Upd,
 		"max": q.Max, "tries": q.Tries, "lease_ms": q.Lease.Milliseconds(), "max_age_ms": q.MaxAge.Milliseconds(), "delay_ms": q.Delay.Milliseconds(),
 		"priority": q.Priority, "to_space": q.To, "cursor": q.Cursor, "field": q.Field, "lowest": q.Lowest, "reads": q.Reads, "after": q.After,
-		"then": q.Then, "allow_parked": q.AllowParked} {
+		"then": q.Then, "allow_parked": q.AllowParked, "afresh": q.Afresh} {
 		if !reflect.ValueOf(v).IsZero() {
 			body[k] = v
 		}
@@ -409,7 +415,13 @@ func (q Req) body() map[string]any {
 }
 
 func (r *Run) viaHTTP(ctx context.Context, addr string, q Req) Resp {
+	if q.isSaving() {
+		return r.viaHTTPState(ctx, addr, q)
+	}
 	body := q.body()
+	if q.ID == noID {
+		delete(body, "id")
+	}
 	if q.Op == "wait" { // Over HTTP it counts the parked jobs, and leaves the rest to its caller.
 		delete(body, "allow_parked")
 		body["allow_empty"] = true
@@ -533,7 +545,7 @@ func (r *Run) anyone() *Caller {
 // callersFor keeps a named finish with a schedule to Python alone or to the others, since their bytes differ.
 func (r *Run) callersFor(q Req) func() *Caller {
 	switch {
-	case q.Op == "move" || q.Op == "requeue" || q.Op == "take_back" || q.Op == "scan" || q.Op == "held" || q.Op == "parked":
+	case q.isSaving(), q.Op == "cancel", q.Op == "move" || q.Op == "requeue" || q.Op == "take_back" || q.Op == "scan" || q.Op == "held" || q.Op == "parked":
 		return func() *Caller { return pick(r.webs) }
 	case strings.Contains(q.Space, "mix-"):
 		return func() *Caller {

@@ -2,7 +2,7 @@ package main
 
 import (
 	"os"
-	"regexp"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -35,8 +35,7 @@ func (f *Fault) upgrade(done float64) {
 			go func() {
 				if !poll(time.Minute, func() bool {
 					time.Sleep(time.Second)
-					_, status, _ := f.web(f.ctx, "GET", n.addr, "/v1/status", nil)
-					return regexp.MustCompile(`version": ?4\b`).Match(status)
+					return f.hasNewestVersion(n)
 				}) {
 					f.violate("repairs-itself", "the cluster's version stayed")
 				}
@@ -45,6 +44,18 @@ func (f *Fault) upgrade(done float64) {
 			}()
 		}
 	}
+}
+
+// hasNewestVersion reports whether the cluster's version is the highest that any of its nodes can follow.
+func (c *Cluster) hasNewestVersion(n *Node) bool {
+	type node struct{ Supports int }
+	var status struct {
+		Version int `json:"cluster_version"`
+		Nodes   []node
+	}
+	return c.get(n, "/v1/status", &status) && status.Version > 0 &&
+		slices.ContainsFunc(status.Nodes, func(m node) bool { return m.Supports == status.Version }) &&
+		!slices.ContainsFunc(status.Nodes, func(m node) bool { return m.Supports > status.Version })
 }
 
 // recoverWithout runs the command, after a few runs that are killed. The absent nodes then return, and are emptied.

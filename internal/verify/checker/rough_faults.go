@@ -95,6 +95,7 @@ func init() {
 					}
 				}
 			}
+			f.watchSalvage(n)
 			f.launch(n)
 		},
 		"rough-add-remove": func(f *Fault) { // a node joins and leaves while others are jolted

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"fmt"
+	"sync"
+	"time"
+)
+
+// vouchingWait is how long four of five rebooted replicas wait for the last.
+const vouchingWait = 30 * time.Second
+
+// These need five nodes, and do nothing on fewer.
+func init() {
+	faults["vary-replicas"] = func(f *Fault) {
+		if len(f.all)-f.Gateways < 5 {
+			return
+		}
+		other := 8 - f.Replicas
+		f.setReplicas(other, 3)
+		// The new number must be real, so its largest minority loses its disks.
+		lost := f.shuffled()[:other/2]
+		f.kill(lost...)
+		for _, n := range lost {
+			wipe(n.data())
+		}
+		f.hold()
+		f.launch(lost...)
+		f.repairTo(f.all, other)
+		f.setReplicas(f.Replicas, 3)
+	}
+	faults["four-return"] = func(f *Fault) { // from a power cut, with five replicas
+		if len(f.all)-f.Gateways < 5 {
+			return
+		}
+		f.setReplicas(5, 0)
+		f.mark(outage)
+		f.kill(f.all...)
+		for _, n := range f.all {
+			wipe(n.mirror())
+		}
+		f.launch(without(f.all, f.few[0])...)
+		time.Sleep(vouchingWait)
+		f.hold()
+		f.launch(f.few[0])
+		f.repairTo(f.all, 5)
+		f.setReplicas(f.Replicas, 0)
+	}
+}
+
+// setReplicas changes the number of replicas while nodes are jolted.
+func (f *Fault) setReplicas(replicas, jolts int) {
+	var changing sync.WaitGroup
+	changing.Go(func() { f.admin("node", "replicas", fmt.Sprint(replicas)) })
+	for range jolts {
+		f.jolt(f.shuffled()[0], f.all)
+	}
+	changing.Wait()
+	f.repairTo(f.all, replicas)
+}
