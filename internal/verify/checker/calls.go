@@ -154,6 +154,7 @@ type Resp struct {
 	Cursor    string
 	Refs      []string
 	Mark      Mark
+	Bill      *Bill
 }
 
 // Job is what is said of a claimed or parked tuple. A read that was not made is the empty tuple.

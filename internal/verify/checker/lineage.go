@@ -69,7 +69,7 @@ func checkSaves(record []*Ev, hasCopies bool) (v verdict) {
 		case !e.ok() && e.A.Code != "claim_lost", e.Q.Op == "worker" && e.Tag == "":
 			v.add("no-failed-request", "%v", e)
 		case !e.ok():
-		case e.Tag == "open" && !isWideSpace(e.Q.Space) && counts.Waiting+counts.Claimed > int64(e.Q.Max) || counts.Parked > 0:
+		case e.Tag == "open" && counts.Waiting+counts.Claimed > int64(e.Q.Max) || counts.Parked > 0:
 			v.add("counted-as-one", "at most Max jobs were open, and none may be parked: %v", e)
 		case e.Q.Op == "resume":
 			if l.resumes[m.Run] = e; e.A.Mark != (Mark{}) {
@@ -103,7 +103,7 @@ func checkSaves(record []*Ev, hasCopies bool) (v verdict) {
 	if resumed == 0 || hasCopies && beaten == 0 {
 		v.add("check-completed", "no run resumed, or none hung")
 	}
-	return v
+	return append(v, checkBill(record)...)
 }
 
 func (l *lineage) checkStates(v *verdict) {

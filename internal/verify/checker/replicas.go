@@ -38,9 +38,16 @@ func init() {
 		for _, n := range f.all {
 			wipe(n.mirror())
 		}
-		f.launch(without(f.all, f.few[0])...)
+		four := without(f.all, f.few[0])
+		before := mentionsOfDamage(four...)
+		f.launch(four...)
 		time.Sleep(vouchingWait)
-		f.hold()
+		// Bad bits of an earlier fault can stay in a log for some seconds after their repair. Four do not suffice if one is damaged.
+		if mentionsOfDamage(four...) > before {
+			say("one of the four has found damage, so no answer is owed until the fifth returns")
+		} else {
+			f.hold()
+		}
 		f.launch(f.few[0])
 		f.repairTo(f.all, 5)
 		f.setReplicas(f.Replicas, 0)

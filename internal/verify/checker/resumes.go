@@ -215,7 +215,7 @@ func checkResumes(record []*Ev) (v verdict) {
 			v.add("late-save-refused", "%v", e)
 		case e.Tag == "nameless" && e.A.Code != "invalid":
 			v.add("cancel-needs-id", "%v", e)
-		case e.Tag == "spared" && e.A.Counts.Waiting != 1 && !isWideSpace(e.Q.Space), e.Tag == "repeat" && e.A.N != cancels[e.Q.ID]:
+		case e.Tag == "spared" && e.A.Counts.Waiting != 1, e.Tag == "repeat" && e.A.N != cancels[e.Q.ID]:
 			v.add("cancel-runs-once", "%v", e)
 		case e.Tag == "late", e.Tag == "nameless":
 		case !e.ok() && (e.Q.Op != "saved" || e.A.Code != "no_value") && (e.A.Code != "claim_lost" || !isShort[job]):

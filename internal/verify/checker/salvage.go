@@ -1,9 +1,9 @@
 package main
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 )
 
@@ -13,23 +13,25 @@ type absence struct {
 	node     string
 }
 
+func mentionsOfDamage(nodes ...*Node) (count int) {
+	for _, n := range nodes {
+		text, _ := os.ReadFile(filepath.Join(n.dir, "log"))
+		count += bytes.Count(text, []byte("damage"))
+	}
+	return count
+}
+
 // watchSalvage follows a damaged node until the load ends. The node finds its bad bits at any later time, and then restarts.
 // It counts as absent from when its log tells of damage until it is ready again. Only the client that is pinned to it must wait for that.
 func (r *Run) watchSalvage(n *Node) {
 	if _, isWatched := r.damaged.LoadOrStore(n, true); isWatched {
 		return
 	}
-	path := filepath.Join(n.dir, "log")
-	text, _ := os.ReadFile(path)
+	known := mentionsOfDamage(n)
 	go func() {
-		for read := len(text); r.load.Err() == nil; time.Sleep(250 * time.Millisecond) {
-			from := now() - 250*time.Millisecond
-			text, _ := os.ReadFile(path)
-			if len(text) < read {
-				return
-			}
-			news := string(text[read:])
-			if read = len(text); !strings.Contains(news, "damage") {
+		for from := now(); r.load.Err() == nil; time.Sleep(250 * time.Millisecond) {
+			if mentionsOfDamage(n) <= known {
+				from = now()
 				continue
 			}
 			poll(2*time.Second, func() bool { return !r.cl.get(n, "/readyz", nil) })
@@ -38,6 +40,7 @@ func (r *Run) watchSalvage(n *Node) {
 			r.clock.mu.Lock()
 			r.clock.absences = append(r.clock.absences, absence{from, now(), n.name})
 			r.clock.mu.Unlock()
+			known, from = mentionsOfDamage(n), now()
 		}
 	}()
 }

@@ -35,7 +35,7 @@ var copiesWorkload = &Workload{name: "copies", drive: driveSaves, check: func(re
 	forgery: append(slices.Clip(savesForgeries),
 		Forgery{"loser-is-stopped", func(e *Ev) bool { e.T1 = now(); return e.Q.Op == "hang" }})}
 
-var savesForgeries = []Forgery{
+var savesForgeries = append([]Forgery{
 	{"whole-state", func(e *Ev) bool { e.A.Mark.Step = -1; return e.Q.Op == "resume" }},
 	{"whole-state", func(e *Ev) bool { e.A.Mark.Job++; return e.Q.Op == "resume" && e.A.Mark.Step > 0 }},
 	{"one-history", func(e *Ev) bool { e.A.Mark.Step--; return e.Q.Op == "resume" && e.A.Mark.Step > 1 }},
@@ -49,7 +49,7 @@ var savesForgeries = []Forgery{
 	{"counted-as-one", func(e *Ev) bool { e.A.Counts.Claimed++; return e.Tag == "open" }},
 	{"values-kept", func(e *Ev) bool { e.A.Refs = nil; return e.Q.Op == "values" }},
 	{"values-of-lost-runs", func(e *Ev) bool { e.Q.Mark.Run++; return e.Q.Op == "put" }},
-}
+}, billForgeries...)
 
 func driveSaves(w *Work) {
 	hasCopies := w.kind.name == "copies"
@@ -109,6 +109,14 @@ func driveSaves(w *Work) {
 	time.Sleep(time.Second)
 	dismiss()
 	workers.Wait()
+	bill := w.log(w.askForBill())
+	var lives float64
+	for _, e := range w.record {
+		if e.Q.Op == "worker" {
+			lives += billedSlots[e.Who] * (e.T1 - e.T0).Seconds()
+		}
+	}
+	say("  the workers of %s lived for %.0f slot-seconds, and its bill is %+v", w.space, lives, bill.A.Bill)
 	w.log(w.brisk(Req{Op: "scan", Space: w.space, Pat: savedResults}))
 	w.log(w.brisk(Req{Op: "values", Space: w.space}))
 	for _, e := range readDiary(diary) {
