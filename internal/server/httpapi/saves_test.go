@@ -1,12 +1,41 @@
 package httpapi
 
 import (
+	"io"
+	"net/http"
 	"strings"
+	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/protocol/limits"
 )
+
+func TestASaveWhoseClaimEndsDuringItsUploadSaysSo(t *testing.T) {
+	a := startNode(t)
+	a.ok("out", `{"tuple":["fold"]}`)
+	claim := decode[job](t, a.ok("claim", `{"pattern":["fold"],"lease_ms":600000}`)).Claim
+	body, upload := io.Pipe()
+	request, err := http.NewRequest("POST", "http://"+a.addr+inDefault+"save?serial=1", body)
+	require.NoError(t, err)
+	request.Header.Set(claimHeader, claim)
+	answers := make(chan string, 1)
+	go func() {
+		var answer []byte
+		if response, err := http.DefaultClient.Do(request); err == nil {
+			answer, _ = io.ReadAll(response.Body)
+			_ = response.Body.Close()
+		}
+		answers <- string(answer)
+	}()
+
+	// No socket holds this much, so the put has begun once it is written.
+	_, err = upload.Write(make([]byte, 32<<20))
+	require.NoError(t, err)
+	a.ok("release", `{"claim":"`+claim+`"}`)
+	require.NoError(t, upload.Close())
+	require.Contains(t, <-answers, "claim_lost")
+}
 
 func exerciseSaves(a *api) {
 	defer func() { a.claim = "" }()
