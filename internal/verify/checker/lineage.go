@@ -63,9 +63,10 @@ func checkSaves(record []*Ev, hasCopies bool) (v verdict) {
 		l, m, counts := jobs[e.Q.Mark.Job], e.Q.Mark, e.A.Counts
 		switch {
 		case e.Tag == "late":
-			if e.A.Code != "claim_lost" {
+			if e.A.Code != "claim_lost" && (e.A.Code != "disk_full" || !*smallDisks) {
 				v.add("late-save-refused", "%v", e)
 			}
+		case e.A.Code == "disk_full" && *smallDisks:
 		case !e.ok() && e.A.Code != "claim_lost", e.Q.Op == "worker" && e.Tag == "":
 			v.add("no-failed-request", "%v", e)
 		case !e.ok():

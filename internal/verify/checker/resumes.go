@@ -160,17 +160,18 @@ const noID = "none"
 
 // progress is one way in which a job may stand. There are several after a save whose answer leaves open whether it was stored.
 type progress struct {
-	state         Mark
-	fails, deaths int
-	hasSaved      bool // under the present claim
+	state          Mark
+	fails, deaths  int
+	hasSaved       bool // under the present claim
+	hasStartedOver bool
 }
 
 // after gives the ways in which the job may stand after an event. It gives none, and the broken promise, if the event does not fit.
 func (p progress) after(e *Ev) (ways []progress, promise string) {
-	// lastTry drops the state if a run that resumed has failed without saving, and has left the job one try.
+	// lastTry drops the state if a run that resumed has failed without saving, and has left the job one try. That happens once.
 	lastTry := func(p progress) progress {
-		if !p.hasSaved && p.fails+p.deaths == resumeTries-1 {
-			p.state = Mark{}
+		if p.state != (Mark{}) && !p.hasSaved && !p.hasStartedOver && p.fails+p.deaths == resumeTries-1 {
+			p.state, p.hasStartedOver = Mark{}, true
 		}
 		return p
 	}
@@ -188,7 +189,7 @@ func (p progress) after(e *Ev) (ways []progress, promise string) {
 	case op == "saved" && e.A.Code != "claim_lost" && e.A.Mark != p.state:
 		return nil, "save-follows-job"
 	case op == "save" && e.Tag == "":
-		stored := progress{state: e.Q.Mark, fails: p.fails, hasSaved: true}
+		stored := progress{state: e.Q.Mark, fails: p.fails, hasSaved: true, hasStartedOver: p.hasStartedOver}
 		if !e.ok() { // An earlier try may have been stored before the claim ran out.
 			return []progress{p, stored}, ""
 		}

@@ -170,7 +170,9 @@ func runSaver(args []string) {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, syscall.SIGUSR1)
 	defer stop()
-	client, err := sl.Connect(context.Background(), nil)
+	connecting, cancel := context.WithTimeout(context.Background(), 2*time.Minute) // It may start during a blackout.
+	defer cancel()
+	client, err := sl.Connect(connecting, nil)
 	must(err)
 	opts := []sl.Option{sl.WithSlots(3), sl.WithLease(saverLease), sl.WithTries(manyTries), sl.WithGrace(time.Second)}
 	if model.mayHang {

@@ -95,7 +95,7 @@ func driveSaves(w *Work) {
 		for range 24 {
 			jobs, total = append(jobs, tup("job", total, 5+rand.N(10))), total+1
 		}
-		w.log(w.brisk(Req{Op: "out", Space: w.space, Tuples: jobs}))
+		w.log(w.despiteFullDisks(w.brisk, Req{Op: "out", Space: w.space, Tuples: jobs, ID: fmt.Sprint("wave", total)}))
 		for isOver := false; !isOver && w.ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
 			done := w.log(w.brisk(Req{Op: "count", Space: w.space, Pat: savedResults})).A.Counts.Waiting
 			open := w.tagged("open", w.brisk(Req{Op: "count", Space: w.space, Pat: savingJobs}))
@@ -178,7 +178,7 @@ func (w *Work) runSaver(working context.Context, who, diary, script string) {
 	w.log(e)
 }
 
-// saveByClaim runs one job under a claim of the Go library. A release or failure confirms the run's last save.
+// saveByClaim runs one job under a claim of the Go library. A release or failure confirms the run's last save, unless disks may be full.
 func (w *Work) saveByClaim(working context.Context, diary string) {
 	c := w.roamer()
 	run := JobRun{diary: diary, who: "go-claim", since: ticks()}
@@ -195,7 +195,10 @@ func (w *Work) saveByClaim(working context.Context, diary string) {
 	end := &Ev{Who: c.name, Q: Req{Op: "finish", Mark: run.at}, T0: now()}
 	switch {
 	case err == nil:
-		err = claim.Finish(w.ctx, (&Req{Tuples: []Tup{result}}).effects())
+		w.despiteFullDisks(func(q Req) *Ev {
+			err = claim.Finish(w.ctx, q.effects())
+			return &Ev{A: failure(err)}
+		}, Req{Tuples: []Tup{result}})
 	case errors.Is(err, errPlanned):
 		end.Q.Op = "fail"
 		_, err = claim.Fail(w.ctx, "no")
@@ -203,9 +206,18 @@ func (w *Work) saveByClaim(working context.Context, diary string) {
 		end.Q.Op, err = "release", claim.Release(w.ctx)
 	}
 	end.T1, end.A = now(), failure(err)
-	if w.log(end).ok() && end.Q.Op != "finish" && run.at.Step > 0 {
+	if w.log(end).ok() && end.Q.Op != "finish" && run.at.Step > 0 && !*smallDisks {
 		run.note("confirmed", run.at)
 	}
+}
+
+// despiteFullDisks repeats a write while the faults of -disks have all or part of it refused.
+func (w *Work) despiteFullDisks(ask func(Req) *Ev, q Req) *Ev {
+	e := ask(q)
+	for ; *smallDisks && (e.A.Code == "disk_full" || e.A.Code == "outcome_unknown") && w.ctx.Err() == nil; e = ask(q) {
+		time.Sleep(200 * time.Millisecond)
+	}
+	return e
 }
 
 func (w *Work) logUnless(isExcused bool, e *Ev) {
@@ -255,6 +267,6 @@ func (w *Work) saveByHTTP(working context.Context, diary string) {
 	} else if rand.N(2) == 0 {
 		return // The claim runs out.
 	}
-	w.log(ask(end))
+	w.log(w.despiteFullDisks(ask, end))
 	w.tagged("late", ask(Req{Op: "save", Max: serial + 1, Mark: Mark{run.job, 0, 1}})) // No run has the number 0.
 }
