@@ -70,12 +70,12 @@ func TestManyLoopsReportRarelyAndSharePosts(t *testing.T) {
 	var periods []uint64
 	for id := range uint64(1000) {
 		w := r.connect(1 + id)
-		w.reportSlots(wire.SlotReport{Slots: 1, Account: &bill.Account{ID: 1 + id, Serial: 1}})
+		w.reportSlots(wire.SlotReport{Slots: 1, AgeMillis: 20_000 * (id % 2), Account: &bill.Account{ID: 1 + id, Serial: 1}})
 		var advice bill.Advice
 		require.NoError(t, wire.Decode(w.expectReply().Body, &advice))
 		periods = append(periods, advice.PeriodMillis)
 	}
-	require.Equal(t, []uint64{250, 1998}, []uint64{periods[0], periods[999]})
+	require.Equal(t, []uint64{250, 5000, 8990}, []uint64{periods[0], periods[998], periods[999]})
 	r.expectNoCall()
 	r.pass(1100 * time.Millisecond)
 	require.Len(t, r.calls, 1)

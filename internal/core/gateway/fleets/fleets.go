@@ -23,11 +23,12 @@ import (
 const mostFleets, fleetPatternBytes, mostLoopsOfClient = 256, 512, 256
 
 // A loop's time since its last report must be guessed when it dies. So it reports after a hundredth of its age, within
-// shortestPeriod and usualPeriod. But each loop of a node adds loopPeriod to the shortest, up to longestPeriod, which bounds their cost.
+// shortestPeriod and usualPeriod. To bound their cost, each loop of a node beyond fewLoops adds loopPeriod to the shortest,
+// up to longestPeriod. But no loop waits for longer than its own age or firstPeriod, since the guess goes by its past.
 const (
-	periodsInAge                               = 100
+	periodsInAge, fewLoops                     = 100, 100
 	shortestPeriod, usualPeriod, longestPeriod = 250 * time.Millisecond, 10 * time.Second, time.Minute
-	loopPeriod                                 = 2 * time.Millisecond
+	loopPeriod, firstPeriod                    = 10 * time.Millisecond, 5 * time.Second
 )
 
 // patienceFor returns how long a loop may be silent before it is taken to do no work.
@@ -140,8 +141,12 @@ func (g *Room) periodOf(l *loop) time.Duration {
 	if l.Account == nil { // Release 0.5 keeps a pace of its own.
 		return longestPeriod
 	}
-	byAge := time.Duration(min(l.AgeMillis/periodsInAge, uint64(usualPeriod.Milliseconds()))) * time.Millisecond
-	return min(max(byAge, shortestPeriod, time.Duration(g.loopCount)*loopPeriod), longestPeriod)
+	age := time.Duration(min(l.AgeMillis, uint64((periodsInAge*usualPeriod).Milliseconds()))) * time.Millisecond
+	return max(age/periodsInAge, min(g.affordablePeriod(), max(age, firstPeriod)))
+}
+
+func (g *Room) affordablePeriod() time.Duration {
+	return min(max(time.Duration(g.loopCount-fewLoops)*loopPeriod, shortestPeriod), longestPeriod)
 }
 
 // freeze takes a loop that is connected but silent for lost, with its runs. If it thaws, its next account puts that right.

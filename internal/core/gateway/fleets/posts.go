@@ -121,7 +121,7 @@ func (b *outbox) hurry() {
 		return
 	}
 	g := b.room
-	period := min(max(usualPeriod, time.Duration(g.loopCount)*loopPeriod), longestPeriod)
+	period := max(usualPeriod, g.affordablePeriod())
 	post := &command.PostAccounts{Space: b.space, PatienceMillis: uint64(patienceFor(2 * period).Milliseconds()), IsPartial: b.isPartial, Speeds: b.speeds}
 	var batch []*unposted
 	for _, id := range b.order[:min(len(b.order), postedAccounts)] {
