@@ -1,5 +1,7 @@
 # Showing a fleet's slots and lost time
 
+[The bill](showing-the-bill.md) has since replaced the lost time and the pace of reports.
+
 ## The problem
 
 The target is in paid time, and nothing showed that. A node sees claims, but not how many slots a worker has, nor whether a claimed job is running, unstarted or waiting for its finish.

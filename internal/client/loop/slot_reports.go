@@ -22,8 +22,8 @@ const (
 	usualPeriod = 10 * time.Second
 	// connectionPoll is how often a loop looks whether it has lost its node. A report that waits as long has met an outage.
 	connectionPoll = time.Second
-	// lastReportWait is how long a loop's end waits for its node.
-	lastReportWait = 200 * time.Millisecond
+	// lastReportWait is how long a loop's end waits for its node, which a whole fleet may be leaving. It is a fifth of that without a connection.
+	lastReportWait = time.Second
 )
 
 // bookLoss finds the cause for the open time of a job whose claim has ended, with a call that returned callErr.
@@ -78,7 +78,11 @@ func (l *loop) reportSlots(reporting context.Context) {
 			}
 		}
 	}
-	l.sendSlotReport(l.ending, wire.SlotReport{Loop: report.Loop, IsLast: true}, lastReportWait)
+	wait := lastReportWait
+	if l.space.Session.ConnectionAge() == 0 {
+		wait /= 5
+	}
+	l.sendSlotReport(l.ending, wire.SlotReport{Loop: report.Loop, IsLast: true}, wait)
 }
 
 // sendSlotReport fills a report in, and returns when the next is due. That makes up for this one if it is lost.

@@ -40,6 +40,13 @@ func TestALoopThatIsGoneLosesItsOpenTime(t *testing.T) {
 	}{
 		"it is killed": {5 * time.Second, func(w *worker) { w.client.Close() }, bill.Times{bill.Finished: 3_015_000, bill.Machines: 1_005_000}},
 		"it vanishes":  {15 * time.Second, func(w *worker) { w.client.Lose() }, bill.Times{bill.Finished: 3_015_000, bill.Machines: 1_005_000}},
+		"it was idle": {0, func(w *worker) {
+			idle := oldLoop(2)
+			idle.Busy = 0
+			w.reportSlots(idle)
+			w.rig.pass(5 * time.Second)
+			w.client.Close()
+		}, bill.Times{bill.Finished: 3_000_000, bill.Machines: 1_000_000, bill.Idle: 20_000}},
 		"it is frozen": {45 * time.Second, func(*worker) {}, bill.Times{bill.Finished: 3_030_000, bill.Machines: 1_130_000}},
 		"it moves":     {5 * time.Second, func(w *worker) { w.client.ExpectMove(); w.client.Close() }, oldLoop(1).Account.Times},
 	} {
@@ -63,6 +70,13 @@ func TestALoopsLastReportIsAnsweredOnceTheBillHasIt(t *testing.T) {
 	w.expectNoReply()
 	require.EqualValues(t, 2, r.lastPosted().Serial)
 	w.expectReply()
+
+	last.Account.ID++
+	w.reportSlots(last)
+	r.pass(time.Second) // The shard does not answer.
+	w.expectReply()
+	r.lastPosted()
+	w.expectNoReply()
 }
 
 func TestManyLoopsReportRarelyAndSharePosts(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -30,6 +31,9 @@ const (
 	shortestPeriod, usualPeriod, longestPeriod = 250 * time.Millisecond, 10 * time.Second, time.Minute
 	loopPeriod, firstPeriod                    = 10 * time.Millisecond, 5 * time.Second
 )
+
+// postWait is how long a loop's end may wait for the bill's shard.
+const postWait = 200 * time.Millisecond
 
 // patienceFor returns how long a loop may be silent before it is taken to do no work.
 func patienceFor(period time.Duration) time.Duration { return period + 20*time.Second }
@@ -58,6 +62,8 @@ type loop struct {
 	// use is the sums that include it. It is nil if its pattern is not shown.
 	use             *admin.SlotUse
 	heardAt, period time.Duration
+	// busyShare is that of its slots. A freeze does not change it.
+	busyShare float64
 	// trouble is the room's at heardAt.
 	trouble time.Duration
 	// revisions counts the accounts that the gateway has made for it since.
@@ -97,7 +103,7 @@ func (g *Room) useOf(space uint64, pattern []byte) *admin.SlotUse {
 	return g.uses[key]
 }
 
-// HearSlotReport replaces a loop's last report, and calls answer once with the reply's body. A loop's last report is answered when the bill has it.
+// HearSlotReport replaces a loop's last report, and calls answer once with the reply's body. A loop's last report is answered when the bill has it, or after postWait.
 func (g *Room) HearSlotReport(c *kernel.Client, r *wire.Request, answer func(body []byte)) {
 	l := &loop{space: r.Space, heardAt: g.Env.Now(), trouble: g.trouble}
 	err := wire.Decode(r.Body, &l.SlotReport)
@@ -105,6 +111,7 @@ func (g *Room) HearSlotReport(c *kernel.Client, r *wire.Request, answer func(bod
 		answer(nil)
 		return
 	}
+	l.busyShare = l.Busy / max(l.Slots, math.SmallestNonzeroFloat64)
 	const steps = 1024 // Sums of such fractions are exact.
 	l.Slots, l.Busy = math.Round(l.Slots*steps)/steps, math.Round(l.Busy*steps)/steps
 	l.period, l.use = g.periodOf(l), g.useOf(r.Space, r.Pattern)
@@ -123,7 +130,9 @@ func (g *Room) HearSlotReport(c *kernel.Client, r *wire.Request, answer func(bod
 	c.IsBilled = c.IsBilled || l.Account != nil
 	if l.IsLast {
 		l.add(admin.SlotUse{Left: 1})
-		g.closeAccount(l, 0).whenPosted(func() { answer(nil) })
+		release := sync.OnceFunc(func() { answer(nil) })
+		g.closeAccount(l, 0).whenPosted(release)
+		g.Later(postWait, release)
 		return
 	}
 	g.enter(c, l)
@@ -190,15 +199,23 @@ func (g *Room) closeAccount(l *loop, lasted time.Duration) *outbox {
 	expected, late := l.Slots*float64(min(lasted, l.period).Milliseconds()), l.Slots*float64(max(lasted-l.period, 0).Milliseconds())
 	if paid := float64(t.Paid()); paid < expected { // It is too young to have shown that.
 		late += expected
-	} else if paid > 0 {
-		for part := range t {
-			t[part] += int64(expected * float64(t[part]) / paid)
-		}
+	} else if expected > 0 {
+		extend(t, expected*l.busyShare, expected*(1-l.busyShare))
 	}
 	t[bill.Machines], t[bill.Open] = t[bill.Machines]+t[bill.Open]+int64(late), 0
 	box.add(closed)
 	box.hurry()
 	return box
+}
+
+// extend adds idle time, and busy time that it divides as that of the runs so far.
+func extend(t *bill.Times, busy, idle float64) {
+	runs := *t
+	runs[bill.Idle], runs[bill.End], runs[bill.Outages] = 0, 0, 0
+	for part := range t {
+		t[part] += int64(busy * float64(runs[part]) / float64(max(runs.Paid(), 1)))
+	}
+	t[bill.Idle] += int64(idle)
 }
 
 // Fleets returns this gateway's share of each.
