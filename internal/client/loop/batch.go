@@ -230,15 +230,14 @@ func (b *batch) runPart(jobs []*claimed.Job) (verdict health.Verdict, err error)
 		}
 		answers = []Answer{{Err: err}}
 	} else {
-		run.answers = len(answers)
-		for i := run.answers - 1; i > 0; i-- { // The first job has had all the time.
+		for i := len(answers) - 1; i > 0; i-- { // The first job has had all the time.
 			b.meter.Book(&jobs[i].Run, bill.Failures)
 			jobs[i].Run = jobs[0].Run.Split(i + 1)
 		}
 	}
 	if b.slot.noteTry(run, jobs...); err != nil {
 		b.handBackCutShort(jobs[1:], err)
-	} else if jobs, answers = b.setRepeatsAside(jobs, answers, run); len(jobs) == 0 {
+	} else if jobs, answers = b.setRepeatsAside(jobs, answers); len(jobs) == 0 {
 		return verdict, nil
 	}
 	b.inOrder(jobs[0], b.slot, func() { verdict, err = b.endAnswered(jobs, run, answers) })
@@ -247,7 +246,7 @@ func (b *batch) runPart(jobs []*claimed.Job) (verdict health.Verdict, err error)
 
 // setRepeatsAside has the jobs that were answered with [ErrRunAgain] run again under the same claims, and returns the others.
 // They run in halves, so that a long series of bad jobs is not run once for each of them.
-func (b *batch) setRepeatsAside(jobs []*claimed.Job, answers []Answer, run jobRun) (others []*claimed.Job, _ []Answer) {
+func (b *batch) setRepeatsAside(jobs []*claimed.Job, answers []Answer) (others []*claimed.Job, _ []Answer) {
 	isRepeat := func(a Answer) bool { return errors.Is(a.Err, ErrRunAgain) }
 	var repeats []*claimed.Job
 	for i, job := range jobs {

@@ -444,15 +444,11 @@ func (l *loop) hold(change int64) int64 {
 // jobRun is when a job started by the clock, and how long it took.
 type jobRun struct {
 	started, took time.Duration
-	// answers counts the jobs that a batch's run has answered for, each of which has a share of its time.
-	answers int
 	// deferring is the job's slot if its ending must wait for the signal grace.
 	deferring *Slot
 	// isNoted is set once the worker's record has the run as a success.
 	isNoted bool
 }
-
-func (r jobRun) share() time.Duration { return r.took / time.Duration(max(r.answers, 1)) }
 
 // endRun sees to the end of a claim whose handler has returned. It returns the next job if it has one at hand
 // and none is queued, and a verdict if the job failed. An error is the loop's, not the job's.
