@@ -19,7 +19,7 @@ These are the hand-overs of 64 shards in the simulation, under a light load on a
 | 5 and 4 | 28 | 57 | 28 | 32 | 32 |
 | 3 and 6 | 42 | 77 | 49 | 48 | 42 |
 
-Before, some shard moved two or three times in seven of these eight changes. Now that happens in two of them: when six nodes join, two shards move twice, and so did some when four left. The last leaderships then pass through a third node, since the two that differ share no shard. So "at most once" is not a guarantee.
+Before, some shard moved two or three times in seven of these eight changes. Now that happens in two of them: when six nodes join, two shards move twice, and so did some when four left. The last leaderships then pass through a third node, since the two that differ share no shard. So "at most once" is not a guarantee. I did not measure the rate during a join, and [the traces](admitting-once.md#where-the-time-goes) show little cost of a hand-over on small shards.
 
 ## Options that lost
 

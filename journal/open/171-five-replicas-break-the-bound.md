@@ -194,3 +194,7 @@ These are all the runs, on eight cores of a machine with one shared disk. The tr
 ## After the steps of moves
 
 Moves no longer grow with the shards, and have no turns. The short form still fails on starved cores, on other requests. [Those runs](../steps-of-moves.md#the-short-form) point to admission and to changes of members.
+
+## Admitting once
+
+Charging a request for its whole fan-out [made the stalls longer](../admitting-once.md). Waits, listings and settings have [fewer round trips](../budgets-of-round-trips.md) now. The case has not been run since.
