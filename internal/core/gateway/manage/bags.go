@@ -99,14 +99,14 @@ func (o *bagSet) Validate(*kernel.Preparer) error {
 
 func (o *bagSet) Start() {
 	if o.cap.Serial == 0 {
-		o.record(o.awaitHome)
+		o.record(func() { o.awaitHome(func(span admin.BagSpan) { replyBagSpan(&o.Request, span) }) })
 		return
 	}
 	o.afterCallersVersion(func() {
 		if o.Gateway.ClusterVersion() < wire.Version6 && o.cap.Keep > 0 {
 			o.Fail(wire.ErrNeedsUpgrade)
 		} else {
-			o.checkCap(func() { o.record(func() { o.awaitCap(o.awaitHome) }) })
+			o.checkCap(func() { o.record(o.awaitCap) })
 		}
 	})
 }
@@ -130,13 +130,13 @@ func (o *bagSet) OnCancel() {
 	o.Fail(errcode.New(errcode.OutcomeUnknown, "the bag's settings may have changed, or may yet change once all shards are up, and it is safe to set them again"))
 }
 
-func (o *bagSet) awaitHome() {
+func (o *bagSet) awaitHome(found func(admin.BagSpan)) {
 	findBagSpan(&o.Request, func(span admin.BagSpan) {
 		open, shards := len(span.Shards)-len(span.Draining), int(o.Gateway.Cluster.View().Shards)
 		if width := o.choice.Width; span.Width == width && (width == admin.Wide && open < min(2, shards) || width == admin.Ordered && open > 1) {
-			o.Later(0, o.awaitHome)
+			o.Later(0, func() { o.awaitHome(found) })
 		} else {
-			replyBagSpan(&o.Request, span)
+			found(span)
 		}
 	}, func(*command.Outcome) { o.Fail(wire.ErrDroppedMeanwhile) })
 }

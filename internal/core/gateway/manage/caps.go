@@ -47,8 +47,8 @@ func (o *bagSet) checkCap(next func()) {
 	})
 }
 
-// awaitCap goes on once the intent that the catalog has now, or a later choice, has become the bag's cap on all shards.
-func (o *bagSet) awaitCap(next func()) {
+// awaitCap answers once the intent that the catalog has now, or a later choice, has become the bag's cap on all shards.
+func (o *bagSet) awaitCap() {
 	intent := o.Gateway.Cluster.View().Intent(o.Space, o.Signature)
 	var look func()
 	look = func() {
@@ -62,10 +62,26 @@ func (o *bagSet) awaitCap(next func()) {
 		case o.cap.Keep > 0 && view.Intent(o.Space, o.Signature).IsRefused:
 			o.enforce(o.Space, o.Signature, func() { o.Fail(errBagOfJobs) }) // which ends the bars
 		default:
-			o.enforce(o.Space, o.Signature, next)
+			o.enforceAndReply()
 		}
 	}
 	look()
+}
+
+// enforceAndReply reads the span while the shards log the policy, since the answer's cap is the catalog's.
+func (o *bagSet) enforceAndReply() {
+	var span admin.BagSpan
+	pending := 2
+	done := func() {
+		if pending--; pending == 0 {
+			replyBagSpan(&o.Request, span)
+		}
+	}
+	o.enforce(o.Space, o.Signature, done)
+	o.awaitHome(func(found admin.BagSpan) {
+		span = found
+		done()
+	})
 }
 
 var errBagOfJobs = errcode.New(errcode.Invalid, "this is a bag of jobs, since workers have claimed from it, so it must keep all its tuples")
