@@ -35,6 +35,7 @@ These are all the runs. The build changed between them, as the last column says.
 |---|--:|--:|--:|---|
 | Simulations | 21.81 | 25.22 | **+3.41** | Every wait for a save counted as saving, though the benchmark's jobs work on meanwhile. Go's library now looks whether the wait is on the handler's own stack. |
 | | 25.10 | 25.90 | +0.80 | It overstates `machines` by over a point, probably for saves that were stored but not confirmed before a death. A save took minutes of the campaign's time. |
+| | 30.27 | 31.46 | **+1.19** | The last build, with an upgrade test on the same cores. Fetching states took twice as long, and `machines` was over two points too high. It is not fixed. |
 | Bundles | 13.94 | 13.16 | −0.77 | Slow machines die before they have finished 32 jobs. |
 | Steered | 4.37 | 3.63 | −0.74 | All jobs overslept, by 0.66 points. The bill cannot see what slows every machine alike. |
 | | 6.63 | 5.12 | **−1.51** | A build and another benchmark shared the cores, and the oversleeping was 1.38 points. |
@@ -60,6 +61,8 @@ A job now pays three short locks, a reading of the clock and a logarithm, in pla
 ## What is left
 
 A slow machine with jobs of hours looks healthy, since a state is opaque. If 1% of the machines run at a fifth of the speed, the bill is 0.8 points too low.
+
+Where saves take minutes to be confirmed, it is too high. The run that resumes knows what its save embodies, but not how much of that the dead worker had heard of.
 
 ## The time left
 
