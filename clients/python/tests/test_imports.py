@@ -65,6 +65,41 @@ def test_no_child_repeats_a_write_from_the_top_of_the_program(space, run, tmp_pa
     assert space.take("result", int) == ("result", 2)
 
 
+@pytest.mark.parametrize("end", ["", "if __name__ == '__main__': pass"])
+def test_a_script_that_sends_a_function_from_outside_a_guard_runs_once(run, tmp_path, end):
+    run(f"""
+        print("ran", file=open("runs", "a"), flush=True)
+        def double(n): return 2 * n
+        space.out("job", 1)
+        space.work(lambda job: job.out("result", double(1)), "job", int, until_done=True)
+        with space.executor(processes=1) as executor:
+            assert executor.submit(double, 2).result() == 4
+        {end}
+    """)
+    assert (tmp_path / "runs").read_text() == "ran\n"
+
+
+def test_a_script_that_sends_a_function_after_its_guard_runs_once(run, tmp_path):
+    run("""
+        print("ran", file=open("runs", "a"), flush=True)
+        if __name__ == "__main__": pass
+        with space.executor(processes=1) as executor:
+            assert executor.submit(lambda: 1).result() == 1
+    """)
+    assert (tmp_path / "runs").read_text() == "ran\n"
+
+
+def test_a_relative_change_of_folder_above_the_guard_counts_once(run, tmp_path):
+    (tmp_path / "data/data").mkdir(parents=True)
+    run("""
+        import os
+        os.chdir("data")
+        if __name__ == "__main__":
+            with space.executor(processes=1) as executor:
+                assert executor.submit(lambda: os.getcwd()).result() == os.getcwd()
+    """)
+
+
 def test_a_named_function_is_imported_and_a_named_setup_shares_the_copy(space, run, tmp_path):
     (tmp_path / "lab.py").write_text(
         "import sqlite3\nDB, TABLE = sqlite3.connect(':memory:'), {}\n"
