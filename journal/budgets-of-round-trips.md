@@ -39,7 +39,7 @@ A `wait` also used to make a second probe whenever a stage had begun since the r
 
 ## What is left
 
-- **A cap takes 13 to 16 trips for its answer.** It needs two changes of the catalog with a vote between them, and the test excuses it from the bound of 12.
+- **A cap takes 10 to 14 trips for its answer.** It needs two changes of the catalog with a vote between them, and the test excuses it from the bound of 12.
 - **A move without a cursor takes 9 trips on 64 shards, and 14 to 17 on 256.** It is excused too. HTTP callers can send `cursor` instead.
 - The budgets are the most that one seed took, and the test allows two trips more. It first allowed one, and failed when a new case shifted its timing: an `rd` whose match lay beyond the first 64 shards took 5, and a width needed one more poll. It has since passed four seeds.
 - **On 256 shards, probes, tops and open takes need two more trips than on 64** when a trip is 100 ms. A fan-out begins with 64 shards, and widens fourfold with each round of answers. A named `inp` on a wide bag then reaches 12.

@@ -56,4 +56,3 @@ Small saves still go by the sizes that were last heard, since the endings that t
 - A sender that is replaced after its tuples have arrived, and before their receiver has booked them, forgets them, as in 0.5. The model leaves that election out.
 - A leader's node must still have heard of a space before it admits that space's writes, unless the shard has logged its policy.
 - The simulation has no nodes of 0.5, so only `verify/upgrade` mixes the releases.
-- With restless spans, seed 6 of `sim.TestAQuotaRefusesJustTheUpdatesThatGrow` says that a span lacks a part. The checker learns of that bag only at its first write, when it is wide already, and had seen no entry of its home yet. The test is unchanged. A copy that names the bag first passed 96 seeds.

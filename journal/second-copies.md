@@ -85,4 +85,3 @@ The simulation also found [a claim whose loss was never told](bugs/2450-dead-kee
 - A worker never copies its own job, so a campaign with one worker gains nothing.
 - Until a job with the switch has finished or saved, none is copied.
 - A job that hangs everywhere is never parked, since copies cost no try. It needs a time limit.
-- Yielding and replacing are not separate steps in `saves.pml`. Each is two of its steps in a row.
