@@ -37,7 +37,7 @@ Two thirds of all answered calls were watches, reservations and supplies. But th
 
 Holding fan-outs back shortens a hop by a third at best, since the processors stay full. The requests at the door wait for seconds in return, and those are the deep ones that break the bound. The next table has the door with small thresholds.
 
-### A window that grows at once: kept
+### A window that grows at once: taken out again
 
 If a round is slow and the node says that the window's calls are not why, the window goes straight to its ample size. A window under 128 no longer lapses, which only the small thresholds have.
 
@@ -50,7 +50,9 @@ These runs had the short form's sizes, small thresholds and the traced run's thr
 | 3418168586 | 5.1 | 4.3 | 6.7 | 1,624 | 1,208 | 1,113 |
 | 816394630 | 7.9 | 13.6 | 5.7 | 2,499 | 1,571 | 1,033 |
 
-It is a gain, and no cure. The outs that were still held for seconds are probably those of over 2 KiB, which small thresholds count as loads. Those yield to small requests, so one goes in each round. A floor by time and not by round would mend that, but would let loads fill a slow link. I did not try it.
+I landed [it](admitting-once-window.patch) without running the leader's tests, and it broke `TestPendingUpdatesHaveABoundThatHoldsUpNoOthers`: a home kept 8.4 MB of pending updates, against a bound of 5.2. That bound seems to rely on how many finishes a window lets through at once, and if so a window that has grown slowly can pass it too. The leader must count those finishes before the patch can return.
+
+It was a gain, and no cure. The outs that were still held for seconds are probably those of over 2 KiB, which small thresholds count as loads. Those yield to small requests, so one goes in each round. A floor by time and not by round would mend that, but would let loads fill a slow link. I did not try it.
 
 ### Not built
 
@@ -75,9 +77,9 @@ These are single runs of 10 s at a factor of 10, with the nodes on two cores and
 
 So both targets are still missed. With time-outs the nodes used 1.5 of their two cores in the first run, so the load's process may be the limit. The door does not act in these forms, whose requests are directed.
 
-## All that was kept
+## All changes together
 
-The window, [the budgets of round trips](budgets-of-round-trips.md) and [fewer hand-overs](hand-overs.md), against the commit before them. The runs alternated, with default sizes, `hasty-operators` and `greedy-clients`, and nothing else on their cores.
+These runs still had the window's change, which does not act while no call is held back. They compare it, [the budgets of round trips](budgets-of-round-trips.md) and [fewer hand-overs](hand-overs.md) with the commit before them. The runs alternated, with default sizes, `hasty-operators` and `greedy-clients`, and nothing else on their cores.
 
 | Seed | Longest stall before, s | After |
 |--:|---|---|
@@ -89,4 +91,4 @@ That is within the noise, and the three changes were not measured apart here. **
 
 The job's path is as fast as before. Three alternated runs of `bench campaign --form work --workers 32 --duration 6s`, with three cores each for the nodes and the load, did 265,000, 329,000 and 265,000 jobs/s before, and 291,000, 283,000 and 293,000 after.
 
-**The short form failed its one run after all this,** with its four clusters on six cores. Three passed, with longest stalls of 0.5, 2.3 and 3.7 s. The one with small thresholds (seed 3524805951) stalled for 6.2 s just after `recover`, when 260 answers were owed. A `top` and an `out` of the workload with large tuples were late. I did not trace them, or run it again.
+**The short form failed its one run,** with the window's change and its four clusters on six cores. Three passed, with longest stalls of 0.5, 2.3 and 3.7 s. The one with small thresholds (seed 3524805951) stalled for 6.2 s just after `recover`, when 260 answers were owed. A `top` and an `out` of the workload with large tuples were late. I did not trace them, or run it again.

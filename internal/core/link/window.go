@@ -174,8 +174,6 @@ func (w *window) resize(began, now time.Duration, load command.NodeLoad) {
 		w.size = min(w.size, max(int(time.Duration(w.size)*targetDelay/delay), w.size/2)+step)
 	case delay > max(targetDelay, 2*w.baseDelay):
 		w.size = max(w.size/2, ampleWindow)
-	case delay > targetDelay && inTurns < targetDelay/2: // Rounds are slow for another reason, and growing over many of them would take seconds.
-		w.grow(max(w.size/2, ampleWindow-w.size))
 	case min(delay, inTurns) < targetDelay/2:
 		w.grow(w.size / 2)
 	default:
@@ -199,6 +197,6 @@ func (w *window) tick(now time.Duration) {
 		w.clearAt = now
 	}
 	if w.size > usualWindow && !w.isInDemand() {
-		w.size -= w.size / 128
+		w.size -= w.size/128 + 1
 	}
 }

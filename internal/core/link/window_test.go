@@ -194,17 +194,6 @@ func TestAWindowShrinksOnlyIfItsNodeIsBusy(t *testing.T) {
 	require.Greater(t, admittedAfter(time.Millisecond), usualWindow, "the node is only far away")
 }
 
-func TestAWindowIsAmpleAfterOneSlowRoundThatItsCallsDidNotCause(t *testing.T) {
-	n := newFullNetwork(t)
-	for range 2 * ampleWindow {
-		n.a.call("next")
-	}
-	n.pass(lateAfter / 2)
-	n.b.answerFences(time.Millisecond)
-	n.run()
-	require.Len(t, n.b.served, ampleWindow)
-}
-
 func TestLoadsYieldToTheSmallRequestsOfOtherGateways(t *testing.T) {
 	inFlight := func(hasSmallCalls bool) int {
 		n := newFullNetwork(t)
