@@ -17,7 +17,7 @@ Someone who had written none of this read the manual, then the code, and ran abo
 | 2458 | A broken idle worker's copies saved and then failed, which stopped the healthy run each time. A job of 6 s had 73 copies in 90 s, and did not end. | The wait between copies outlasts a hand-back. The job then took 19 s. |
 | 2459 | SIGUSR1 was lost during a worker's start. A worker with notice waited without end for a state on a frozen shard. | The signal is caught 2 ms after the start and not 16, by `GODEBUG=inittrace=1`. Notice ends a fetch. |
 
-[2460](open/2460-results-in-a-buffer.md), [2461](open/2461-torn-write-in-place.md) and [2462](open/2462-undone-take-drops-a-save.md) are open. A SIGUSR1 in the first 2 ms can still be lost, since Go's runtime takes the signal before any of our code runs.
+[2460](open/2460-results-in-a-buffer.md) and [2461](open/2461-torn-write-in-place.md) are open, and [2462](bugs/2462-undone-take-drops-a-save.md) was fixed later. A SIGUSR1 in the first 2 ms can still be lost, since Go's runtime takes the signal before any of our code runs.
 
 The worker that once did not exit was not seen again. Either half of 2459 would explain it, but neither is shown to be its cause.
 

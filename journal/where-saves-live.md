@@ -33,7 +33,7 @@ The price is that a moved state counts against the old space's quota until the j
 
 ## When a job ends
 
-Groups already notice that a command has taken a note and put it nowhere. Saves count in the same places, so no take, cancel, cap or update has code for them. An undone take loses its save. Keeping it would mean keeping every taken job's state for as long as the take's record, which is a day.
+Groups already notice that a command has taken a note and put it nowhere. Saves count in the same places, so no take, cancel, cap or update has code for them. A waiting job with a save [cannot be taken](bugs/2462-undone-take-drops-a-save.md).
 
 ## Preemptions
 

@@ -192,25 +192,33 @@ func TestASaveOutlivesTheSpaceThatItsJobHasLeft(t *testing.T) {
 	})
 }
 
+func TestAJobWithASaveIsNeverTaken(t *testing.T) {
+	smallAndLarge(t, func(t *testing.T, s *saver, size int) {
+		state := randomState(size)
+		s.begin(wire.Lease{}).saves(state).release()
+		_, err := s.In(s.ctx, anyJob)
+		require.ErrorIs(t, err, sl.ErrInvalid)
+		require.ErrorContains(t, err, "saved progress")
+		s.begin(wire.Lease{}).resumes(state).end(wire.Request{Op: wire.OpFinish})
+	})
+}
+
 func TestWhateverEndsAJobDeletesItsSaveAndTheValuesThatItKept(t *testing.T) {
 	smallAndLarge(t, func(t *testing.T, s *saver, size int) {
-		for _, end := range []func() error{
-			func() error { _, err := s.In(s.ctx, anyJob); return err },
-			func() error { _, err := s.Cancel(s.ctx, anyJob); return err },
-		} {
-			run := s.begin(wire.Lease{})
-			kept := run.put()
-			run.saves(randomState(size))
-			later := run.put()
-			run.release()
-			require.NoError(t, s.Get(s.ctx, kept, new(bytes.Buffer)))
-			require.ErrorIs(t, s.Get(s.ctx, later, new(bytes.Buffer)), sl.ErrNoValue)
-			require.NoError(t, end())
-			s.awaitBytes(0)
-			s.out(job(1)...)
-		}
 		run := s.begin(wire.Lease{})
 		kept := run.put()
+		run.saves(randomState(size))
+		later := run.put()
+		run.release()
+		require.NoError(t, s.Get(s.ctx, kept, new(bytes.Buffer)))
+		require.ErrorIs(t, s.Get(s.ctx, later, new(bytes.Buffer)), sl.ErrNoValue)
+		_, err := s.Cancel(s.ctx, anyJob)
+		require.NoError(t, err)
+		s.awaitBytes(0)
+
+		s.out(job(1)...)
+		run = s.begin(wire.Lease{})
+		kept = run.put()
 		run.saves(randomState(size)).release()
 		s.begin(wire.Lease{}).end(wire.Request{Op: wire.OpFinish})
 		require.NoError(t, s.Get(s.ctx, kept, new(bytes.Buffer)), "the results may name it")

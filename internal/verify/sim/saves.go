@@ -137,7 +137,11 @@ func (sv *saving) steer(t *world.Task, c *client) {
 	case s.Chance(0.1):
 		job := world.Pick(s.World, open...)
 		request.Op, request.Pattern, request.Discard = wire.OpInp, encode("saving", job.number), s.Chance(0.5)
-		if job.isRemoved = c.mustInsist(t, request).Count > 0; job.isRemoved && job.tip != nil {
+		reply := c.insist(t, request)
+		if reply.Code != "" && (request.Discard || reply.Message != command.ErrTakesSaved.Message) {
+			s.unexpected(describe(&request), reply)
+		}
+		if job.isRemoved = reply.Count > 0; job.isRemoved && job.tip != nil {
 			s.counts["saved jobs removed"]++
 		}
 	case s.Chance(0.5):

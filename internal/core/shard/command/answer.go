@@ -79,7 +79,7 @@ type Outcome struct {
 func (o *Outcome) LeavesNameOpen() bool {
 	code := errcode.Code(o.Code)
 	return o.Status == Cancelled || o.Status == Undecided || o.Status == FromLoad ||
-		code == errcode.DiskFull || code == errcode.Overloaded || o.Message == ErrTakesMember.Message
+		code == errcode.DiskFull || code == errcode.Overloaded || o.Message == ErrTakesMember.Message || o.Message == ErrTakesSaved.Message
 }
 
 // Rows returns the tuples as rows.

@@ -18,6 +18,10 @@ import (
 var ErrTakesMember = errcode.New(errcode.Invalid, "a match is a member of a group, and those cannot be taken or drained; "+
 	"claim and finish it, or remove it with the `cancel` of release 0.6 or later")
 
+// ErrTakesSaved does the same for a job with saved progress, which would be without it if the take were undone.
+var ErrTakesSaved = errcode.New(errcode.Invalid, "a match is a job with saved progress, and those cannot be taken or drained; "+
+	"claim and finish it, `move` it with its progress, or give that up with `cancel`")
+
 // FanIn ties a run to a group of jobs. The run's schedule says whether it has members or the last job.
 type FanIn struct {
 	// ID is zero for a run of no group.

@@ -26,8 +26,8 @@ func (m *Machine) take(c *command.Take, pick *command.Pick) command.Outcome {
 	if c.Lease != nil && m.Caps.PicksCapped(c.Space, pick) {
 		return command.Refuse(caps.ErrCappedJobs)
 	}
-	if m.picksMember(c, pick) {
-		return command.Refuse(command.ErrTakesMember)
+	if refusal := m.refusalOfTake(c, pick); refusal != nil {
+		return command.Refuse(refusal)
 	}
 	if c.Move != nil && m.Dropped(c.Move.Space) {
 		return command.SpaceDropped()
@@ -103,7 +103,7 @@ func (m *Machine) takeFromBag(c *command.Take, pick *command.Pick) command.Outco
 	default:
 		m.Tallies.TallyRemoval(bag, haul.Count)
 		m.Groups.NoteTaker(c)
-		hideSaves(haul.Notes) // They go with the take, even if that is undone.
+		hideSaves(haul.Notes) // Only a parked or delayed job can have had one.
 	}
 	return haul
 }

@@ -68,7 +68,7 @@ func (s *saves) life() {
 		}
 		j.client().end(pick([]string{"release", "fail"}), held, effects{})
 		if earlier = held; runs == 0 {
-			j.client().inp(shardline.Pattern(j.job))
+			j.client().cancel(shardline.Pattern(j.job), 1)
 			return
 		}
 		j.meanwhile()

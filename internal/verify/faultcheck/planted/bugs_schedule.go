@@ -79,7 +79,7 @@ var scheduleBugs = []Bug{
 	},
 	{
 		Name:  "members-can-be-taken",
-		edits: []edit{{machineDir + "members.go", "if !isPlain || ", "if true || !isPlain || "}},
+		edits: []edit{{machineDir + "untakable.go", "if !isPlain || ", "if true || !isPlain || "}},
 		test:  goTest{"./internal/verify/sim", "TestNoTakeGetsAMember", "a member was taken"},
 	},
 	{
