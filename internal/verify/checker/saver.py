@@ -65,5 +65,5 @@ if __name__ == "__main__":
                 try:
                     with claimed:
                         run_job(claimed)
-                except (RuntimeError, shardline.ClaimLost):
+                except (RuntimeError, shardline.ClaimLost, shardline.DiskFull):
                     pass
