@@ -503,7 +503,22 @@ func parseReply(text []byte) (a Resp) {
 	return a
 }
 
+// send repeats a `wait` that a node of release 0.5 refuses during an upgrade, since today's clients need that node upgraded.
 func (r *Run) send(ctx context.Context, c *Caller, q Req) Resp {
+	for {
+		isOld, a := r.isOld.Load(), r.sendOnce(ctx, c, q)
+		if !isOld || q.Op != "wait" || a.Code != "version" && !strings.Contains(a.Msg, `unknown key "allow_empty"`) {
+			return a
+		}
+		select {
+		case <-ctx.Done():
+			return Resp{Code: "timeout"}
+		case <-time.After(500 * time.Millisecond):
+		}
+	}
+}
+
+func (r *Run) sendOnce(ctx context.Context, c *Caller, q Req) Resp {
 	q = r.noteBags(q)
 	switch r.ops.Add(1); {
 	case c == shell:
