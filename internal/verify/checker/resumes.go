@@ -19,6 +19,7 @@ var resumesWorkload = &Workload{name: "resumes", drive: driveResumes, check: che
 	{"save-follows-job", func(e *Ev) bool { is := e.Q.Afresh; e.Q.Afresh = false; return is }}, // a plain requeue dropped the save
 	{"save-follows-job", func(e *Ev) bool { e.Q.Op = "count"; return e.Tag == "again" }},       // it went without an end
 	{"tries", func(e *Ev) bool { e.A.Jobs = []Job{{Failures: resumeTries}}; return e.Q.Op == "claim" }},
+	{"take-spares-save", func(e *Ev) bool { is := !e.ok(); e.A = Resp{Tuples: []Tup{e.Q.Job}}; return is && e.Q.Op == "inp" }},
 	{"late-save-refused", func(e *Ev) bool { e.A.Code = ""; return e.Tag == "late" }},
 	{"cancel-runs-once", func(e *Ev) bool { e.A.Counts.Waiting = 0; return e.Tag == "spared" }},
 	{"cancel-needs-id", func(e *Ev) bool { e.A.Code = ""; return e.Tag == "nameless" }},
@@ -142,8 +143,9 @@ func (t *tale) meddle() {
 		t.ask("", Req{Op: "move", Pat: t.job, To: next})
 		t.leave(next)
 	case 2:
-		t.ask("", Req{Op: "inp", Pat: t.job})
-		t.ask("again", again)
+		if t.ask("", Req{Op: "inp", Pat: t.job}).ok() {
+			t.ask("again", again)
+		}
 	case 3:
 		cancel := Req{Op: "cancel", Space: t.home, Pat: t.job, Job: t.job, ID: fmt.Sprint("cancel", t.serial.Add(1))}
 		t.log(t.insist(cancel))
@@ -188,6 +190,8 @@ func (p progress) after(e *Ev) (ways []progress, promise string) {
 		return nil, "tries"
 	case op == "saved" && e.A.Code != "claim_lost" && e.A.Mark != p.state:
 		return nil, "save-follows-job"
+	case op == "inp" && (e.ok() != (p.state == Mark{}) || e.ok() != (len(e.A.Tuples) == 1)):
+		return nil, "take-spares-save"
 	case op == "save" && e.Tag == "":
 		stored := progress{state: e.Q.Mark, fails: p.fails, hasSaved: true, hasStartedOver: p.hasStartedOver}
 		if !e.ok() { // An earlier try may have been stored before the claim ran out.
@@ -204,6 +208,9 @@ func (p progress) after(e *Ev) (ways []progress, promise string) {
 	return []progress{p}, ""
 }
 
+// expectedRefusals are answers that the model judges. A job without a save has no state, and one with a save cannot be taken.
+var expectedRefusals = map[string]string{"saved": "no_value", "inp": "invalid"}
+
 func checkResumes(record []*Ev) (v verdict) {
 	jobs, isShort, cancels := map[int64][]progress{}, map[int64]bool{}, map[string]int{}
 	for _, e := range record {
@@ -219,7 +226,7 @@ func checkResumes(record []*Ev) (v verdict) {
 		case e.Tag == "spared" && e.A.Counts.Waiting != 1, e.Tag == "repeat" && e.A.N != cancels[e.Q.ID]:
 			v.add("cancel-runs-once", "%v", e)
 		case e.Tag == "late", e.Tag == "nameless":
-		case !e.ok() && (e.Q.Op != "saved" || e.A.Code != "no_value") && (e.A.Code != "claim_lost" || !isShort[job]):
+		case !e.ok() && e.A.Code != expectedRefusals[e.Q.Op] && (e.A.Code != "claim_lost" || !isShort[job]):
 			v.add("no-failed-request", "%v", e)
 		case e.Q.Op == "cancel":
 			cancels[e.Q.ID] = e.A.N
