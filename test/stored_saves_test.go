@@ -255,6 +255,10 @@ func TestAJobThatAdvancesIsNeverParkedForPreemptions(t *testing.T) {
 		require.EqualValues(t, 1, run.note.Failures)
 		run.saves(make([]byte, step)).release()
 	}
+	s.begin(wire.Lease{Detached: true, Millis: 1000}) // It dies without a save, which costs a try.
+	charged := s.begin(wire.Lease{})
+	require.Equal(t, wire.Note{Failures: 1, Preemptions: 1, Saved: charged.note.Saved}, charged.note)
+	charged.release()
 	s.begin(wire.Lease{Detached: true, Millis: 1000, Tries: 1}).saves([]byte("before its death"))
 	run := s.begin(wire.Lease{}).resumes([]byte("before its death"))
 	require.Equal(t, wire.Note{Losses: 1, Saved: run.note.Saved}, run.note)
