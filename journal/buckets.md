@@ -60,3 +60,30 @@ each range that touches it. Lining the ranges up cut its processor time for a CS
 **A CSV export and a backup miss the aim of 80%.** The store needs 5.9 s and 2.4 s of processor time for them, which on its two cores is already
 longer than the whole local command, at 2.2 s and 1.0 s. The command's own processor time is 2.3 s either way for the export, and rises from 0.6 s to 0.8 s
 for the backup. Nothing was measured with a real network's delay.
+
+## Trying to break it
+
+Someone who had written none of this used the program by its manual, against SeaweedFS 4.18 on loopback. No row was lost or repeated.
+
+| Beside | What held |
+|---|---|
+| A campaign | 120,000 jobs from 12 objects, with a killed load and a Python worker. Two followers shared a folder, and a third had its own. After 45 kills of drains, 18 takeovers and 10 kills of nodes, each result was there once. |
+| Used folders | Another cluster, space, pattern, format or set of names. An older and a newer backup, and `space empty`. Another cluster or space, both backups and `space empty` were also tried after a kill before the commit, before the copy and before the delete. |
+| Names | `lib` beside `lib2` and `lib.csv`; spaces, `%`, `+`, `#`, `?`, `&`, brackets and Unicode; markers of folders, `_SUCCESS` and `_temporary`; equal names in two folders; empty, grown and edited objects; `Content-Encoding: gzip`; a subfolder that may not be listed. |
+| Backups | Over, above and beside another, two at once, and a restore of killed ones. |
+| Refusals | Wrong keys, keys that may only read and a missing bucket took under 0.1 s, and a closed port 2 to 3 s. |
+| Python | `load` of objects and patterns, and `drain` with values, following and asyncio. |
+
+| What broke | Now |
+|---|---|
+| After `space empty`, a drain completed its old part and exited with 0 beside new matches ([2510](bugs/2510-drain-ends-before-an-emptied-space.md)). | It goes on. |
+| A backup or a drain took the name of an object for its folder. SeaweedFS then left that object out of listings, so `load` missed its rows without a word. | Refused. |
+| S3 lists such an object beside its folder. By the code, a pattern kept only one of them, and an empty marker passed for a file. | A marker is left out, and any other is refused. Only a mock has shown this. |
+| An endpoint that accepted connections and said nothing was not given up in 30 s. By the code it had two minutes, where the manual said 2 s. | It gets 10 s. |
+| A drain of the wrong cluster or space said "run it again" and exited with 4, if it had moved a committed part before it was refused. | It exits with 2. |
+| A load of a folder did not say which object had vanished. | It does. |
+
+Two surprises were the store's own. SeaweedFS turns a backslash in a name into a slash, and hides an object once another program writes below its name.
+
+A log of the requests that `atEachRequest` holds showed all 14 of a new drain, of which the commit is the ninth. It leaves out the tries of the store's conditions and the removal of strays,
+and never holds a drain that is itself resuming. It compared only methods, so a slip from one PUT to another would have passed; it now compares the kinds of object too.

@@ -62,32 +62,38 @@ func steps() func(*http.Request) bool {
 	}
 }
 
+// kindOfRequest is a request's method and object, less the part of the name that is random.
+func kindOfRequest(r *http.Request) string {
+	name, _, _ := strings.Cut(path.Base(r.URL.Path), "-")
+	return r.Method + " " + name
+}
+
 // atEachRequest holds a drain of ten new jobs at each of its requests in turn. Each has a new folder to work in.
 func (b bucketShell) atEachRequest(meanwhile func(held *process, release func(s3test.Fault), total int)) {
 	var lock sync.Mutex
-	var methods []string
+	var kinds []string
 	isStep := steps()
 	b.proxy.Inject(func(r *http.Request) s3test.Fault {
 		lock.Lock()
 		defer lock.Unlock()
 		if isStep(r) {
-			methods = append(methods, r.Method)
+			kinds = append(kinds, kindOfRequest(r))
 		}
 		return s3test.None
 	})
 	b.addJobs(0, 10)
 	b.ok(b.drain()...)
 	lock.Lock()
-	all := slices.Clone(methods)
+	all := slices.Clone(kinds)
 	lock.Unlock()
-	for n, method := range all {
+	for n, kind := range all {
 		b.dir = b.TempDir()
 		b.addJobs(10*(n+1), 10*(n+2))
 		var seen atomic.Int64
 		isStep := steps()
 		arrived, release := b.holdAt(func(r *http.Request) bool {
 			isWanted := isStep(r) && seen.Add(1) == int64(n+1)
-			if isWanted && r.Method != method {
+			if isWanted && kindOfRequest(r) != kind {
 				b.Errorf("step %d is now %s %s, so some steps are never reached", n, r.Method, r.URL)
 			}
 			return isWanted
@@ -153,6 +159,11 @@ func bucketDrainRefusals(b bucketShell) {
 	b.fails(2, "cannot be added to", "export", jobs, "--drain", "-o", b.folder+"/out.csv")
 	b.fails(2, "no such bucket", "export", jobs, "--drain", "-o", "s3://absent/out/")
 	b.fails(2, "no unfinished drain", b.drain("--salvage")...)
+	object := b.store.Folder()
+	b.store.Put(b.T, object, "an earlier export")
+	b.fails(2, "is an object", "export", jobs, "--drain", "-o", object+"/")
+	b.fails(2, "is an object", "backup", object)
+	require.Empty(b, b.store.List(b.T, object))
 	b.proxy.Inject(func(*http.Request) s3test.Fault { return s3test.IgnoreConditions })
 	b.fails(2, "ignores the conditions", b.drain()...)
 	b.counts(jobs, 3, 0, 0)
@@ -192,6 +203,29 @@ func bucketDrainLosesItsRecordOrSpace(b bucketShell) {
 	b.fails(2, "add --salvage", b.drain()...)
 	b.prints("wrote 10 tuples to "+b.folder+"/", b.drain("--salvage")...)
 	b.sameLines(exported(0, 20), b.readParts())
+}
+
+// A drain is killed between its commit and the copy of its part, and the next one meets another space.
+func bucketDrainOutlivesItsSpace(b bucketShell) {
+	killAfterCommit := func() {
+		arrived, release := b.holdAt(isCopy)
+		drain := b.start(b.drain()...)
+		b.await(arrived)
+		drain.kill()
+		release(s3test.Drop)
+	}
+	b.addJobs(0, 10)
+	killAfterCommit()
+	b.ok("space", "empty", b.space)
+	b.addJobs(10, 15)
+	b.prints("wrote 15 tuples to "+b.folder+"/", b.drain()...)
+	b.hasDrained(15)
+
+	b.addJobs(15, 20)
+	killAfterCommit()
+	b.fails(2, "unfinished drain of another space", b.drain("--space", "default")...)
+	b.ok(b.drain()...)
+	b.hasDrained(20)
 }
 
 func drainOfValuesToABucket(b bucketShell) {

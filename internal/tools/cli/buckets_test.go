@@ -29,6 +29,7 @@ func TestBuckets(t *testing.T) {
 		"export": exportToABucket, "drain": drainThroughFaults, "drain refusals": bucketDrainRefusals, "values": drainOfValuesToABucket,
 		"killed drain": drainKilledAtEachRequest(s3test.Drop), "late request": drainKilledAtEachRequest(s3test.None),
 		"overtaken drain": drainOvertakenAtEachRequest, "refused drain": drainRefusedFromEachRequest, "lost record": bucketDrainLosesItsRecordOrSpace,
+		"emptied space": bucketDrainOutlivesItsSpace,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -164,6 +165,14 @@ func loadOfAChangedObject(b bucketShell) {
 		require.Contains(b, load.stderr.String(), "changed while it was being read")
 		b.counts(jobs, 0, 0, 0)
 	}
+	second := b.put("b.csv", rows(1000, 1001))
+	arrived, release := b.holdAt(nthRead("b.csv", 1))
+	load := b.start("load", b.folder, "--as", "job")
+	b.await(arrived)
+	b.store.Remove(b.T, second)
+	release(s3test.None)
+	load.exits(2)
+	require.Contains(b, load.stderr.String(), second+": the file changed")
 	b.prints(jobs, "load", b.put("a.csv", rows(0, 1000)), "--as", "job")
 	b.sameLines(exported(0, 1000), b.ok("export", jobs))
 }

@@ -169,6 +169,9 @@ func (f *bucketFolder) writePart(ctx context.Context, e Export, complete func(*d
 	if d.part != nil {
 		d.part.Discard()
 	}
+	if err != nil && !d.hasSaved { // A drain that is refused has not begun, though it has moved another's part.
+		return 0, err
+	}
 	return f.published, err
 }
 

@@ -178,7 +178,8 @@ func (e Export) drainPart(ctx context.Context, f Folder, parts partFolder, clust
 		if err := e.checkLastPart(ctx, parts, cluster); err != nil {
 			return err
 		}
-		d.roundTakes, d.isCut = partTakes, d.state.Converted // which takes no more
+		// A part takes no more once it is converted, or if its space has been emptied since.
+		d.roundTakes, d.isCut = partTakes, d.state.Converted || d.resumed && d.state.Space != e.Space.ID
 		if f.Follow && e.Values.Path != "" {
 			if d.isDue = isDue; !d.resumed {
 				d.state.TakeTuples = valueTakeTuples

@@ -88,7 +88,9 @@ func newSource(ctx context.Context, path string) (s *source, err error) {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }()
-	s.fingerprint, err = s.hashHead(file)
+	if s.fingerprint, err = s.hashHead(file); errors.Is(err, storage.ErrChanged) {
+		err = fmt.Errorf("%s: %w", path, err)
+	}
 	return s, err
 }
 

@@ -129,17 +129,24 @@ func (buckets) ReadDir(ctx context.Context, path string) (entries []fs.DirEntry,
 		return nil, err
 	}
 	all, err := o.list(ctx, 0)
+	isListed := map[string]bool{}
+	for _, found := range all {
+		isListed[found.Key] = true
+	}
 	for _, found := range all {
 		switch name := strings.TrimSuffix(strings.TrimPrefix(found.Key, o.prefix()), "/"); {
 		case found.Key == o.prefix(): // It marks the folder itself.
 		case name == "" || name == "." || name == "..":
 			return nil, fmt.Errorf("%s holds objects whose names start with %q, which cannot be read as a path; rename them", path, found.Key)
+		case isListed[found.Key+"/"] && found.Size > 0:
+			return nil, fmt.Errorf("%s holds both an object and a folder named %q; rename one", path, name)
+		case isListed[found.Key+"/"]: // It marks that folder.
 		default:
 			entries = append(entries, fs.FileInfoToDirEntry(infoOf(found)))
 		}
 	}
 	slices.SortStableFunc(entries, func(a, b fs.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
-	return slices.CompactFunc(entries, func(a, b fs.DirEntry) bool { return a.Name() == b.Name() && a.IsDir() == b.IsDir() }), err
+	return slices.CompactFunc(entries, func(a, b fs.DirEntry) bool { return a.Name() == b.Name() }), err
 }
 
 func (buckets) Remove(ctx context.Context, path string) error {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path"
 
 	"github.com/minio/minio-go/v7"
 )
@@ -77,6 +78,9 @@ func (o object) get(ctx context.Context) (text []byte, etag string, err error) {
 // After any error, the write may have taken effect.
 func (r *Record) Write(ctx context.Context, content any) error {
 	if !r.isChecked {
+		if err := r.checkFolder(ctx); err != nil {
+			return err
+		}
 		if err := r.checkConditions(ctx); err != nil {
 			return err
 		}
@@ -123,6 +127,23 @@ func ifMatch(etag string) (o minio.PutObjectOptions) {
 
 // isUnmet reports whether a write was refused for its condition.
 func isUnmet(err error) bool { return errors.Is(err, ErrChanged) || errors.Is(err, fs.ErrNotExist) }
+
+// checkFolder refuses a record whose folder has the name of an object, since one of the two would hide the other.
+// Keys that are good only for the folder may not look.
+func (r *Record) checkFolder(ctx context.Context) error {
+	folder := r.object
+	if folder.key = path.Dir(r.key); folder.key == "." {
+		return nil
+	}
+	switch found, err := folder.head(ctx); {
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, fs.ErrPermission):
+		return nil
+	case err == nil && found.Size > 0:
+		return fmt.Errorf("%s is an object; name a folder", folder.path())
+	default:
+		return err
+	}
+}
 
 // checkConditions tries both conditions on an object of its own, since some stores accept them and write regardless.
 func (r *Record) checkConditions(ctx context.Context) error {

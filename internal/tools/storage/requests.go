@@ -37,8 +37,20 @@ type client struct {
 var sharedClient = sync.OnceValues(newClient)
 
 func newClient() (*client, error) {
-	core, err := connect()
-	return &client{Core: core}, err
+	c := &client{}
+	var err error
+	c.Core, err = connect(c.allowedSilence)
+	return c, err
+}
+
+// firstSilenceLimit takes the place of silenceLimit until the store has answered. It outlasts a name server that is down. Tests shorten it.
+var firstSilenceLimit = 10 * time.Second
+
+func (c *client) allowedSilence() time.Duration {
+	if c.hasAnswered.Load() {
+		return silenceLimit
+	}
+	return firstSilenceLimit
 }
 
 type patienceKey struct{}
@@ -81,6 +93,9 @@ func (o object) path() string { return scheme + o.bucket + "/" + o.key }
 // try repeats a request until it succeeds or is refused. It may so take effect more than once.
 func (o object) try(ctx context.Context, op string, request func() error) error {
 	var failingSince time.Time
+	if !o.hasAnswered.Load() {
+		failingSince = time.Now()
+	}
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		err := request()
 		answer := minio.ToErrorResponse(err)

@@ -29,7 +29,7 @@ const (
 )
 
 // connect makes a client from the variables and shared files that AWS's own tools read.
-func connect() (*minio.Core, error) {
+func connect(allowedSilence func() time.Duration) (*minio.Core, error) {
 	profile, err := readProfile()
 	if err != nil {
 		return nil, err
@@ -43,7 +43,7 @@ func connect() (*minio.Core, error) {
 		Secure: endpoint.Scheme == "https", Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"), profile["region"]),
 		MaxRetries: 1, // The library would not repeat a request whose answer is cut short, so client.try repeats them all.
 	}
-	if o.Transport, err = newTransport(o.Secure, cmp.Or(os.Getenv("AWS_CA_BUNDLE"), profile["ca_bundle"])); err != nil {
+	if o.Transport, err = newTransport(o.Secure, cmp.Or(os.Getenv("AWS_CA_BUNDLE"), profile["ca_bundle"]), allowedSilence); err != nil {
 		return nil, err
 	}
 	if o.Creds, err = findKeys(&credentials.CredContext{Client: &http.Client{Transport: o.Transport}}); err != nil {
@@ -120,7 +120,7 @@ func namedRole() credentials.Provider {
 	return nil
 }
 
-func newTransport(secure bool, authorities string) (*http.Transport, error) {
+func newTransport(secure bool, authorities string, allowedSilence func() time.Duration) (*http.Transport, error) {
 	transport, err := minio.DefaultTransport(secure)
 	if err != nil {
 		return nil, err
@@ -128,11 +128,13 @@ func newTransport(secure bool, authorities string) (*http.Transport, error) {
 	dial := transport.DialContext
 	transport.MaxIdleConnsPerHost = idleConnections
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, allowedSilence())
+		defer cancel()
 		conn, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		return watchedConn{conn}, nil
+		return watchedConn{conn, allowedSilence}, nil
 	}
 	if secure && authorities != "" {
 		text, err := os.ReadFile(authorities)
@@ -143,15 +145,18 @@ func newTransport(secure bool, authorities string) (*http.Transport, error) {
 	return transport, nil
 }
 
-// watchedConn fails once nothing has moved in either direction for silenceLimit.
-type watchedConn struct{ net.Conn }
+// watchedConn fails once nothing has moved in either direction for longer than is allowed.
+type watchedConn struct {
+	net.Conn
+	allowedSilence func() time.Duration
+}
 
 func (c watchedConn) Read(b []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(silenceLimit)) // A closed connection fails the read too.
+	_ = c.SetDeadline(time.Now().Add(c.allowedSilence())) // A closed connection fails the read too.
 	return c.Conn.Read(b)
 }
 
 func (c watchedConn) Write(b []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(silenceLimit)) // A closed connection fails the write too.
+	_ = c.SetDeadline(time.Now().Add(c.allowedSilence())) // A closed connection fails the write too.
 	return c.Conn.Write(b)
 }

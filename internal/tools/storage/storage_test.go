@@ -215,6 +215,40 @@ func oneClaimWins(b bench) {
 	require.Equal(b, []string{"a"}, b.List(b.T, b.folder))
 }
 
+// S3 lists an object and a folder of one name side by side. SeaweedFS does not, so a mock answers.
+func TestAnObjectNamedLikeAFolder(t *testing.T) {
+	var size atomic.Int64
+	mock := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = fmt.Fprintf(w, `<ListBucketResult><Contents><Key>in/a.csv</Key><Size>%d</Size></Contents>
+			<CommonPrefixes><Prefix>in/a.csv/</Prefix></CommonPrefixes></ListBucketResult>`, size.Load())
+	}))
+	defer mock.Close()
+	use(t, mock.URL)
+	entries, err := ReadDir(t.Context(), "s3://lab/in")
+	require.NoError(t, err)
+	require.Len(t, entries, 1, "an empty object only marks its folder")
+	require.True(t, entries[0].IsDir())
+	size.Store(1)
+	_, err = ReadDir(t.Context(), "s3://lab/in")
+	require.ErrorContains(t, err, `an object and a folder named "a.csv"`)
+}
+
+func TestAStoreThatNeverAnswersIsGivenUp(t *testing.T) {
+	var requests atomic.Int64
+	mock := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		requests.Add(1)
+		<-r.Context().Done()
+	}))
+	defer mock.Close()
+	use(t, mock.URL)
+	defer func(usual time.Duration) { firstSilenceLimit = usual }(firstSilenceLimit)
+	firstSilenceLimit = firstPatience + 100*time.Millisecond
+	ctx, cancel := context.WithTimeout(t.Context(), silenceLimit/2)
+	defer cancel()
+	require.ErrorIs(t, Remove(ctx, "s3://lab/a"), ErrUnavailable)
+	require.LessOrEqual(t, requests.Load(), int64(1))
+}
+
 // A mock is both the store and the source of a role's keys.
 func TestSettings(t *testing.T) {
 	var signed atomic.Value
