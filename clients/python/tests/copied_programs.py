@@ -1086,6 +1086,78 @@ PROGRAMS = {
         (made := Model()).weight = 2
         with open("model", "wb") as file: pickle.dump(made, file)
     """,
+    **{
+        f"a module that only {loader} asks for": f"""
+            # LAB
+            FACTOR = 1
+            class Model:
+                def predict(self, n): return FACTOR * n
+            # SCRIPT
+            import joblib, lab, numpy, pickle, pkgutil
+            def compute(n): return {load}.predict(n)
+            # MAIN
+            lab.FACTOR = 10
+            with open("model", "wb") as file: pickle.dump(lab.Model(), file)
+        """
+        for loader, load in [
+            ("joblib", "joblib.load('model')"),
+            ("NumPy", "numpy.load('model', allow_pickle=True)"),
+            ("a text", "pkgutil.resolve_name('lab:Model')()"),
+            ("a computed text", "pkgutil.resolve_name('LAB'.lower() + ':Model')()"),
+        ]
+    },
+    "the order of a module's variables": """
+        # LAB
+        WEIGHT, CHARGE, RINGS = 1, 2, 3
+        # SCRIPT
+        import lab
+        def compute(n): return [value for name, value in vars(lab).items() if name.isupper()]
+    """,
+    "a changed result in a method's cache": """
+        import functools
+        class Library:
+            def __init__(self, name): self.name = name
+            def __hash__(self): return hash(self.name)
+            @functools.cache
+            def members(self): return ["CCO"]
+        library = Library("main")
+        def compute(n): return library.members()
+        # MAIN
+        library.members().append("CCN")
+    """,
+    "a class with slots": """
+        import dataclasses, pickle
+        @dataclasses.dataclass(slots=True)
+        class Pose:
+            score: int
+        def compute(n): return hasattr(Pose(n), "__dict__"), pickle.dumps(Pose(n))
+    """,
+    **{
+        f"a module's connection that setup {verb}": f"""
+            # LAB
+            import sqlite3
+            DB = sqlite3.connect(":memory:")
+            def double(n): return DB.execute("select 2 * ?", [n]).fetchone()
+            # SCRIPT
+            import lab
+            def setup(): {statement}
+            def compute(n): return lab.double(n)
+        """
+        for verb, statement in [
+            ("replaces", "lab.DB = lab.sqlite3.connect(':memory:')"),
+            ("only names", "return lambda: lab.DB"),
+        ]
+    },
+    "a library that needs a module from a folder": """
+        # LIBRARY
+        from helper import scale
+        def weigh(n): return scale(n)
+        # SCRIPT
+        import helper, library
+        def compute(n): return library.weigh(n), helper.FACTOR
+        # MAIN
+        helper.FACTOR = 10
+    """,
     "a module that writes as it is imported": """
         # LAB
         import os

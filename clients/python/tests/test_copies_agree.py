@@ -82,6 +82,8 @@ REFUSALS = {
     "a module that only configures a library": "calendar.setfirstweekday",
     "main adds a handler that the job reads": "'log'",
     "main advances an iterator": "'numbers'",
+    "a module that only a computed text asks for": "'lab'",
+    "a module's connection that setup only names": "'lab.DB'",
     "a module's connection whose error is caught": "'helper.UNUSED'",
     "a search for rules, one of which has a connection": "'lab.DB'",
     "a search for classes, one of which has a connection": "'lab.DB'",

@@ -33,6 +33,8 @@ class Uses(NamedTuple):
     """For each import statement, the module with any leading dots, and what is taken from it."""
     attributes: set[tuple[str, str]]
     """Each `a.b`."""
+    stores: set[tuple[str, str]]
+    """Each `a.b` that it assigns."""
     ordered: set[str]
     """The variables, attributes and keys that it uses in a way that the order of a set affects."""
     functions: set[str]
@@ -43,7 +45,7 @@ class Uses(NamedTuple):
 
 @lru_cache(1 << 14)
 def uses_of(code: CodeType) -> Uses:
-    uses = Uses({}, set(), set(code.co_names), set(), [], set(), set(), {code.co_name}, b"")
+    uses = Uses({}, set(), set(code.co_names), set(), [], set(), set(), set(), {code.co_name}, b"")
     steps: list[dis.Instruction] = []
     positions = {}
     for step in dis.get_instructions(code):
@@ -53,7 +55,9 @@ def uses_of(code: CodeType) -> Uses:
     outline: list[object] = [code.co_varnames, code.co_argcount, code.co_kwonlyargcount]
     for index, step in enumerate(steps):
         action, value = step.opname.replace("LOAD_METHOD", "LOAD_ATTR"), step.argval
-        if action in ("LOAD_GLOBAL", "LOAD_NAME"):
+        if action == "KW_NAMES":  # Other versions of Python load these as a constant.
+            uses.words.update(code.co_consts[step.arg or 0])
+        elif action in ("LOAD_GLOBAL", "LOAD_NAME"):
             uses.variables[value] = None
         elif action in ("STORE_GLOBAL", "DELETE_GLOBAL"):
             uses.assigned.add(value)
@@ -62,6 +66,8 @@ def uses_of(code: CodeType) -> Uses:
             uses.imports.append(("." * level + value, taken or ()))
         elif action == "LOAD_ATTR":
             uses.attributes.add((str(steps[index - 1].argval), value))
+        elif action == "STORE_ATTR":
+            uses.stores.add((str(steps[index - 1].argval), value))
         elif action == "LOAD_CONST":
             texts = value if type(value) is tuple else [value]
             uses.words.update(*(words_in(each) for each in texts if type(each) is str))
@@ -82,7 +88,7 @@ def words_in(text: str) -> list[str]:
 def _add(outer: Uses, inner: Uses) -> bytes:
     outer.variables.update(inner.variables)
     outer.imports.extend(inner.imports)
-    for field in "assigned", "names", "words", "attributes", "ordered", "functions":
+    for field in "assigned", "names", "words", "attributes", "stores", "ordered", "functions":
         getattr(outer, field).update(getattr(inner, field))
     return inner.digest
 

@@ -28,12 +28,14 @@ from cloudpickle.cloudpickle import _decompose_typevar, _dynamic_class_reduce, _
 from ..._transport.lifecycle import Client
 from ...errors import Invalid
 from . import objects, program, receiver
+from .caches import entries_of
 from .digests import (
     MISSING,
     SCALARS,
     Digester,
     Place,
     changeable_entries,
+    is_constant,
     is_programs,
     place_of,
     value_at,
@@ -111,6 +113,7 @@ class Parcel:
         token = client.target.token if client else ""
         manifest = receiver.Manifest(
             {name: _compressed(source, token) for name, source in sources.items()},
+            [] if self.options.are_arguments else list(reach.program.own),
             list(reach.imports),
             reach.program.plugins if self.options.uses_libraries else [],
             {k: (v, type(value_at(k)) is FunctionType) for k, v in reach.left_out.items()},
@@ -217,11 +220,13 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             {key: list(each) for key, each in after.pickler.views.items()} if after else {}
         )
         self._done: set[Place] = set()
-        self._earlier = after.reach.places | after.reach.made_by_setup if after else set()
+        self._earlier = self.reach.places | self.reach.made_by_setup
         # The variables that are being pickled, the innermost last. A closure's have no module.
         self._inside: list[Place] = []
         # The classes that are being pickled, each with the variables that its methods use.
         self._unfinished: list[tuple[type, list[Place]]] = []
+        # The steps that give caches their results for objects, which must be whole to be hashed.
+        self._fills: list[_Step] = []
         # What weak collections hold, which must stay alive, and the steps that come last.
         self._last: list[object] = []
 
@@ -284,6 +289,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         left = [place for place in self.reach.copied if place not in self._done]
         if left:
             return receiver.first, (None, *self._variables(left), _Step(self._rest))
+        if self._fills:
+            fills, self._fills = self._fills, []
+            return receiver.first, (None, *fills, _Step(self._rest))
+        for module in self.reach.listed_modules():
+            self._last.append(_call(receiver.put_in_order, module, list(self._program.own[module])))
         return receiver.first, (self._last,)
 
     def _variables(self, places: list[Place]) -> list[_Step]:
@@ -393,7 +403,15 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """The copy starts empty, but for the results that the program may have changed."""
         self.reach.facts = None
         entries = [each for each in changeable_entries(cached) if not _is_native(each[2])]
-        return receiver.cached, (cached.__wrapped__, cached.cache_parameters(), entries)
+        known: list[object] = []
+        if later := list(filter(_is_changeable_for_objects, entries_of(cached))):
+            self._fills.append(_Step(self._fill, cached, (known, later)))
+        arguments = cached.__wrapped__, cached.cache_parameters(), known
+        return receiver.cached, arguments, (known, entries), None, None, receiver.fill_cache
+
+    def _fill(self, cached: Any, results: object) -> Reduced:
+        self._inside.append(("", cached.__qualname__))
+        return receiver.first, (_call(receiver.fill_cache, cached, results), _Step(self._leave))
 
     def _function(self, function: Any) -> Reduced:
         code, reach = function.__code__, self.reach
@@ -455,6 +473,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             steps.append(_call(receiver.fill_members, kind, added))
         else:
             attributes = _in_order(kind, attributes)
+            # cloudpickle sets slots too late to have any effect. A named tuple makes its own.
+            if "__slots__" in vars(kind) and not issubclass(kind, tuple):
+                arguments[3]["__slots__"] = kind.__slots__
             steps.append(_call(receiver.keep_only, kind, list(vars(kind))))
             steps += (_call(setattr, kind, *each) for each in _generated(kind).items())
         if sys.version_info >= (3, 14) and (annotations := _annotations(kind)):
@@ -547,6 +568,15 @@ def _is_native(value: object) -> bool:
     """Return whether value cannot be read, as a connection cannot. A child makes its own."""
     (digester := Digester()).of(value)
     return any(each is value for each in digester.unreadable)
+
+
+def _is_changeable_for_objects(entry: tuple[Any, Any, object]) -> bool:
+    """Return whether a cache's result is no constant, and is for objects that can be copied."""
+    args, keys, value = entry
+    if is_constant(value) or is_constant((*args, *keys.values())):
+        return False
+    (digester := Digester()).of(entry)
+    return not digester.unreadable
 
 
 def _bare(function: Any, namespace: dict[str, Any]) -> Any:

@@ -15,7 +15,7 @@ from functools import cache, cached_property, lru_cache
 from importlib.machinery import EXTENSION_SUFFIXES, PathFinder
 from importlib.util import resolve_name
 from pathlib import Path
-from types import ModuleType
+from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from . import text
@@ -39,10 +39,15 @@ identity = os.urandom(12)
 """Names this program. Its children take it over, so that their calls count as its own."""
 received: dict[str, Source] = {}
 """In a child, the modules that it has been sent."""
+loaded: set[str] = set()
+"""In a child, the modules that the program has run, whether or not they have been sent."""
 # The text that each module was imported from, for as long as the module has that spec.
 _first_texts: dict[str, tuple[object, str]] = {}
 # The packages that count as the program's although they may be installed.
 _adopted: set[str] = set()
+# The packages that count as libraries because one imports them, and the modules that were searched.
+_dependencies: set[str] = set()
+_searched: set[str] = set()
 _current: Program | None = None
 
 
@@ -78,15 +83,23 @@ class Program:
     def __init__(self, *, has_modules: bool = True) -> None:
         """Without has_modules, all but the script counts as a library."""
         self._counts, self._has_modules = _counts(), has_modules
-        self.own: dict[str, Namespace] = {}
-        for name, module in sys.modules.copy().items():
-            namespace = namespace_of(module)
-            if name == MAIN or (namespace.get("__name__") == name and self._owns(name, namespace)):
-                self.own[name] = namespace
+        self.own = self._own_modules()
+        while found := _imported_by_libraries(self.own):
+            _dependencies.update(found)
+            _is_own.cache_clear()
+            self.own = self._own_modules()
         self.names = {id(namespace): name for name, namespace in self.own.items()}
         self._specs = self._identify()
         # What other modules have worked out for this state of the program.
         self.cache: dict[object, Any] = {}
+
+    def _own_modules(self) -> dict[str, Namespace]:
+        return {
+            name: namespace
+            for name, module in sys.modules.copy().items()
+            for namespace in [namespace_of(module)]
+            if name == MAIN or (namespace.get("__name__") == name and self._owns(name, namespace))
+        }
 
     def _owns(self, name: str, namespace: Namespace) -> bool:
         return self._has_modules and is_own(name, namespace)
@@ -137,6 +150,16 @@ class Program:
         names = sorted({each for name in modules for each in with_packages(name)})
         return {name: source for name in names if (source := self.source_of(name))}
 
+    def imported_by(self, modules: Iterable[str]) -> list[str]:
+        """Return these own modules and all that they import, with the modules of each package."""
+        found = list(modules)
+        for module in found:
+            wholes = self.aliases(module).values()
+            packages = {each for whole in wholes for each in with_packages(whole)}
+            inside = tuple(f"{whole}." for whole in wholes)
+            found += [e for e in self.own.keys() - found if e in packages or e.startswith(inside)]
+        return found
+
     @cached_property
     def markers(self) -> dict[int, tuple[str, str]]:
         """The libraries' variables that hold a marker, such as `dataclasses.MISSING`, by its ID."""
@@ -169,6 +192,31 @@ class Program:
             }
         found: dict[str, str] = self.cache[key]
         return found
+
+
+def _imported_by_libraries(own: dict[str, Namespace]) -> set[str]:
+    """Return the own packages that a library imports, which needs them before a copy is filled."""
+    packages = {name.partition(".")[0] for name in own} - {MAIN, *_adopted, *received}
+    found = set()
+    for name in sys.modules.copy().keys() - own.keys() - _searched if packages else ():
+        _searched.add(name)
+        package, namespace = name.partition(".")[0], namespace_of(sys.modules.get(name))
+        is_script = id(namespace) in map(id, own.values())  # It may have a second name.
+        if is_script or package in _LIBRARIES or package in sys.stdlib_module_names:
+            continue
+        # The program may have put these there, so the library's text must import them too.
+        if held := packages.intersection(map(_package_of, list(namespace.values()))):
+            path = _location(namespace)
+            imported = text.read(read_file(path) if path.endswith(".py") else "").aliases.values()
+            found |= held.intersection(each.partition(".")[0] for each in imported)
+    return found
+
+
+def _package_of(value: object) -> str:
+    if is_module(value):
+        return str(namespace_of(value).get("__name__")).partition(".")[0]
+    is_definition = type(value) is FunctionType or issubclass(type(value), type)
+    return str(getattr(value, "__module__", "")).partition(".")[0] if is_definition else ""
 
 
 def with_packages(name: str) -> list[str]:
@@ -245,6 +293,8 @@ def _is_own(name: str, location: str) -> bool:
     home = namespace_of(sys.modules[MAIN]).get("__package__") if name == MAIN else name
     if str(home).partition(".")[0] in _adopted:
         return True
+    if package in _dependencies:
+        return False
     root = location.removesuffix("/__init__.py")
     for _ in name.split("."):
         root = os.path.dirname(root)

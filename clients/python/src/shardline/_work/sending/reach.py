@@ -39,8 +39,8 @@ _READS_TEXT = {"eval", "exec", "execute", "from_formula", "get_type_hints", "que
 _READS_MODULES = {"__dict__", "attrgetter", "dir", "getattr", "getmembers", "hasattr", "vars"}
 _READS_GLOBALS = {"eval", "exec", "globals"}
 # With one of these libraries, code with one of these names may load a pickle, which names classes.
-_UNPICKLERS = {"cloudpickle", "dill", "joblib", "pandas", "pickle", "torch"}
-_UNPICKLES = {"load", "loads", "read_pickle"}
+_UNPICKLERS = {"cloudpickle", "dill", "joblib", "pickle", "torch"}
+_UNPICKLES = {"load", "loads"}
 _LISTS_MODULES = {"__dict__", "dir", "getmembers", "globals", "vars"}
 _FINDS_MODULES = {"__import__", "import_module"}
 # A child's modules have their own.
@@ -174,6 +174,10 @@ class Reach(Digester):
                     self.made_by_setup.add(place)
                 else:
                     self.variable(place)
+            for owner, name in uses.stores if self.is_setup else ():
+                module = self.program.aliases(home).get(owner, "")
+                if module in self.program.own and (module, name) in self._uncopied:
+                    self.made_by_setup.add((module, name))
             for place in self.variables_of(code, home):
                 self.variable(place)
             if "hash" in uses.variables and "hash" not in self.program.own[home]:
@@ -375,8 +379,16 @@ class Reach(Digester):
                 self.variable((module, name), is_guess=True)
             if names & _READS_MODULES or module == MAIN:
                 self._guess(module, namespace)
-        if names & _UNPICKLES and self.packages & _UNPICKLERS:
-            self._guess(MAIN, [k for k, v in own[MAIN].copy().items() if isinstance(v, type)])
+        for module in [name for name in own if self._words.issuperset(name.split("."))]:
+            self._import(module)  # A text may name it, as "dock:Model" does.
+            self.depend_on(partial(_has_size, own[module], len(own[module])))
+            for name in sorted(self._words & own[module].keys() - _OF_IMPORT):
+                self.variable((module, name), is_guess=True)
+        if self._may_unpickle():
+            for module in self.program.imported_by({MAIN, *self._homes}):
+                self._guess(
+                    module, [k for k, v in own[module].copy().items() if isinstance(v, type)]
+                )
             for module in self.imports.keys() & own.keys():
                 self._guess(module, own[module])
         for kind in list(self._classes):
@@ -396,6 +408,17 @@ class Reach(Digester):
                 while len(place) > 2 and value_at(place) is MISSING:  # It may be a property.
                     place = place[:-1]
                 self.variable(place)
+
+    def _may_unpickle(self) -> bool:
+        if "read_pickle" in self.names:
+            return True
+        is_allowed = bool(self.packages & _UNPICKLERS) or "allow_pickle" in self._words
+        return is_allowed and bool(self.names & _UNPICKLES)
+
+    def listed_modules(self) -> list[str]:
+        """Return the own modules whose variables the code may go through, in their order."""
+        reached = self._modules | self._homes if self.names & _LISTS_MODULES else set()
+        return sorted(reached & self.program.own.keys())
 
     def _guess(self, module: str, names: Any) -> None:
         self.facts = None

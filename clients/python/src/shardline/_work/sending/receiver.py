@@ -45,6 +45,8 @@ watched: dict[int, tuple[object, object, str]] = {}
 class Manifest(NamedTuple):
     sources: dict[str, bytes]
     """The compressed `Source` of each of the program's modules that may be used."""
+    loaded: list[str]
+    """The program's modules that it has run."""
     imports: list[str]
     plugins: list[str]
     """A worker may lack these."""
@@ -76,6 +78,7 @@ class Arrival:
                 if name in sys.modules:
                     raise NeedsNewChild(f"this process has imported another text of {name}")
                 program.received[name] = source
+        program.loaded.update(manifest.loaded)
         for name in manifest.imports:
             if name not in sys.modules:
                 import_module(name)
@@ -284,18 +287,31 @@ def fill_members(kind: Any, attributes: dict[str, dict[str, object]]) -> None:
         vars(kind[name]).update(each)
 
 
-def cached(function: Callable[..., object], options: Any, entries: list[Any]) -> object:
+def put_in_order(module: str, names: list[str]) -> None:
+    variables = namespace(module)
+    for name in names:
+        if name in variables:
+            variables[name] = variables.pop(name)
+
+
+def cached(function: Callable[..., object], options: Any, known: list[object]) -> object:
+    """known is an empty list, through which `fill_cache` gives it results."""
+
     @functools.wraps(function)
     def compute(*args: object, **keys: object) -> object:
         return known.pop() if known else function(*args, **keys)
 
     made: Any = lru_cache(**options)(compute)
-    known: list[object] = []
+    made.__wrapped__ = function
+    return made
+
+
+def fill_cache(made: Any, results: tuple[list[object], list[Any]]) -> None:
+    known, entries = results
     for args, keys, value in entries:
         known.append(value)
         made(*args, **keys)
-    made.__wrapped__ = function
-    return made
+        known.clear()
 
 
 def workers_client() -> Client:
