@@ -55,4 +55,24 @@ Nothing changed for empty functions, so their rows show the noise. Copying a cla
 - A model that a future keeps in a module's variable or cache is loaded for each call again, as in 0.5, unless `setup` loads it.
 - A library that is configured at the top of a module, by a call that is not taken for a setter, is missed again, as in 0.5 (531).
 - Of the 19 programs that 0.5 got right, six depend on the order of a set or of subclasses, and five change a library's insides. Two read a log's buffer, three have classes that hash or restore their own instances, two hold a connection that they can do without, and one has a dict whose keys have become equal. All are refused by name, and the changelog has the step.
-- A module that only a pickle or a text names is still imported from the disk, as in 0.5, and so is that of a named function.
+- The module of a named function is still imported from the disk.
+
+## A second look
+
+A tester who had read only the manual wrote 45 programs with helper modules, each of which noted every run of its top. Two lacked their libraries (attrs and PyTorch), and one had a slip, and ran only after the fixes. The other 42 ran once as a plain loop, through `work` and through `submit`. Of those, 32 were equal, four were refused as the manual says, five were wrong, and one raised an error. Nine more were written after reading the code, to try the refusals' remedies and a library that imports the program's module. Eleven ran on 0.5 too.
+
+| Bug | Program | Release 0.5 | Found | Now |
+|--:|---|---|---|---|
+| 2501 | `joblib.load`, `pickle.load` or `numpy.load` of a class in a module that the function does not name | Refused (joblib) | The module ran again, and had its first values | Equal. Other pickles and computed texts are refused. |
+| 2502 | A method's cache, whose result the program has changed | Equal | The result was computed anew | Equal |
+| 2503 | `vars(module)` | Equal | Another order | Equal |
+| 2504 | A future that returns a dataclass with slots | `AttributeError` | The same | Equal |
+| 2505 | `setup` assigns `module.GENERATOR`, as the refusal advises | Not tried | Refused for "deep recursion" | Equal |
+| 2506 | A library imports from a module that the function uses too | Equal | `ImportError`, from the unfilled copy | Equal, but see 2500 |
+| 2500 | A library imports a module of the program | Equal | The module ran again | The same |
+
+This page had said that 0.5 imported a module which only a pickle names. It refused that. A child now knows which modules the program has run, and refuses to run them. Reaching every own module for any `load` was rejected unmeasured, since under pytest that is every test. So only the classes of the modules that the script or the function's modules import are added, which then bring in their modules whole.
+
+2500 is open. A child imports libraries before it fills the copies, so a library cannot have a copy. The usual case is a dependency that was installed from a repository, for which importing is right. So a module that a library both holds and imports counts as a library. A fix would fill such a module first, and needs a parcel of its own. The changelog has the step.
+
+Two programs that 0.5 ran are still refused, as the changelog says: a singleton that its class holds, and an enum with its own `__new__`.

@@ -1,8 +1,8 @@
 """Gives a child the program's modules without running any statement that the program has run.
 
 A module that the program has loaded starts empty, and parcels assign its variables. One that the
-program has not loaded is imported from the program's text, if the function asks for it. A loaded one
-that has not been sent is refused, unless a library's own import statement needs it.
+program has not loaded is imported from the program's text, if the function asks for it. A loaded
+one that has not been sent is refused, unless a library's own import statement needs it.
 """
 
 from __future__ import annotations
