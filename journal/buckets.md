@@ -67,7 +67,7 @@ Someone who had written none of this used the program by its manual, against Sea
 
 | Beside | What held |
 |---|---|
-| A campaign | 120,000 jobs from 12 objects, with a killed load and a Python worker. Two followers shared a folder, and a third had its own. After 45 kills of drains, 18 takeovers and 10 kills of nodes, each result was there once. |
+| A campaign | 120,000 jobs from 12 objects, with a killed load and a Python worker. Two followers shared a folder, and a third had its own. After 45 kills of drains, 18 takeovers and 10 kills of nodes, each result was there once. So it was after the fixes below, with 37, 27 and 10. |
 | Used folders | Another cluster, space, pattern, format or set of names. An older and a newer backup, and `space empty`. Another cluster or space, both backups and `space empty` were also tried after a kill before the commit, before the copy and before the delete. |
 | Names | `lib` beside `lib2` and `lib.csv`; spaces, `%`, `+`, `#`, `?`, `&`, brackets and Unicode; markers of folders, `_SUCCESS` and `_temporary`; equal names in two folders; empty, grown and edited objects; `Content-Encoding: gzip`; a subfolder that may not be listed. |
 | Backups | Over, above and beside another, two at once, and a restore of killed ones. |
@@ -85,5 +85,5 @@ Someone who had written none of this used the program by its manual, against Sea
 
 Two surprises were the store's own. SeaweedFS turns a backslash in a name into a slash, and hides an object once another program writes below its name.
 
-A log of the requests that `atEachRequest` holds showed all 14 of a new drain, of which the commit is the ninth. It leaves out the tries of the store's conditions and the removal of strays,
+A log of the requests that `atEachRequest` holds showed all 14 that a new drain made before these fixes, the commit among them. It leaves out the tries of the store's conditions and the removal of strays,
 and never holds a drain that is itself resuming. It compared only methods, so a slip from one PUT to another would have passed; it now compares the kinds of object too.
