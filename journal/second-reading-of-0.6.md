@@ -25,6 +25,8 @@ A voter whose disk went back to before it had the replica, and which has since b
 
 - **The whole suite** had one failure: a cap took 20 round trips on 256 shards, with 19 allowed. The gateway asked the home for the span only after all shards had logged the cap. It now does both at once, and the eight cases take 13 to 18 trips, where they took 16 to 20. The budget is unchanged.
 - **Seed 6 of `TestAQuotaRefusesJustTheUpdatesThatGrow`,** with restless spans, was the checker's fault, as its author had said. It read a span only at an entry of the home, and only for bags that it knew. Naming the bag earlier would also change the run's random choices, and so prove nothing. The checker now remembers every shard's spans, and the same seed passes.
+- **Fresh seeds** all passed: 210 of the general simulation, 24 with small thresholds and 12 with restless spans, and 150 each of saves and of second copies. With restless spans, `TestSavedProgress` fails no seed, but reports that it has widened no bag. So saves meet wide bags only in the general simulation.
+- After the last change to the core, 148 of the suite's tests ran again and passed. Eleven long ones did not run again.
 
 ## The changed tests
 
@@ -50,4 +52,4 @@ These follow a documented rule, or are as strict as before:
 | The loader's overlaps | Every row is now remembered, so the sample's tests have no subject. |
 | HTTP cancels | An ID is required, by the changelog. |
 | The dashboard's lost time, and a frozen worker's | The bill replaced those figures. |
-| Python's other tests | A child runs none of the program's statements, so the guard no longer matters, and what was refused above it is now allowed. Some refusals have become checks of the right answer. A connection at the top of a module is now refused, which `test_copies_agree.py` pins. |
+| Python's other tests | A child runs none of the program's statements, so the guard no longer matters, and what was refused above it is now allowed. Some refusals have become checks of the right answer. A connection at the top of a module is refused, which `test_copies_agree.py` pins. |
