@@ -77,7 +77,7 @@ The first three have only four jobs a slot, so their copies cost under 0.7 s a s
 - **A count that went with the claim.** A copy that saves and then fails sends its job back to the bag, which forgot how many there had been. A tester's broken worker so stopped a healthy holder 73 times in 90 s. The count now stays in the job's note.
 - **The cluster's clock.** In the simulation, one jump of the clock made a bag's jobs late only after 94 minutes, and an outage would do the same. A cap at a multiple of the usual length would copy every real job of a screen whose filter ends most at once. So a leader logs such breaks, and lengths leave them out.
 
-The simulation also found [a claim whose loss was never told](bugs/2450-dead-keeper.md).
+The simulation also found [a claim whose loss was never told](bugs/2390-dead-keeper.md).
 
 ## Left out
 

@@ -10,6 +10,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 2500 | Loss | [Open](../nothing-runs-twice.md#a-second-look); it needs libraries to be imported after the copies are filled |
 | 2501 to 2506 | Loss, Wrong answer, Other | [Fixed](../nothing-runs-twice.md#a-second-look) in 0.6 |
 | 2450 to 2459 | Loss, Wrong answer, Hang | [Fixed](../breaking-saves.md) in 0.6 |
+| 2390 | Other | [Fixed](../bugs/2390-dead-keeper.md) in 0.6 |
 | 2320 | Loss | [Fixed](../bugs/2320-child-repeats-an-unseen-write.md) in 0.6 |
 | 2363 | Loss | [Fixed](../bugs/2363-delayed-cancel.md) in 0.6 |
 | 2362 | Wrong answer | [Fixed](../bugs/2362-large-loads-share-a-few-rows.md) in 0.6 |

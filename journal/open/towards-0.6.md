@@ -48,12 +48,28 @@ Two leads come from reading, and have no case. With a parked job upstream and an
 
 Some tests are weaker than before. Those of one slot without `ahead` no longer cover working ahead, `test_copies_agree.py` does not pin which ways refuse, and the race of a requeue with a wait no longer runs on real nodes.
 
+## What was built on those rules
+
+| Work | What is missing |
+|---|---|
+| The splits of the [gateway](../rooms-of-the-gateway.md), [leader](../rooms-of-the-leader.md) and [machine](../rooms-of-the-machine.md) | The machine's kernel has 5,227 lines and 234 methods, and the leader's `match` 159 methods. Most comments in shorthand remain. 6fa265a4 only moves files, and does not build. |
+| [Saved progress](../where-saves-live.md), [its pace](../pace-of-saves.md) and [restart files](../restart-files.md) | [A tester](../breaking-saves.md) found 13 bugs, of which 2460 and 2461 stay. The real workers of `bench fleet` do not save. One worker once did not exit within 30 s of its stop, for no known cause. |
+| [Second copies](../second-copies.md) | A vanished machine delays the end by 16 to 19 s, and not by one lease, unless its jobs save often. The results that once came 25 s late are untraced. |
+| [The reported bill](../showing-the-bill.md) | It is not always within one point. The manual's picture of the dashboard lacks it. |
+| [One policy](../one-policy.md) | It saved no lines. Moves that run at once can each use the same room of a quota. |
+| [Budgets of round trips](../budgets-of-round-trips.md) and [fewer hand-overs](../hand-overs.md) | Caps and moves without a cursor take 16 and 17 trips. [Admitting once lost.](../admitting-once.md) One call for each node, and the oldest request first, are untried. The bound on pending updates seems to rely on the window's size. |
+| [A full server](../a-full-server.md) | A full minority does not lag, which is 2470. |
+| [Five voters](../five-voters.md) | The default is still three, and the sizes have not been compared on the fleet. |
+| [Buckets](../buckets.md) | Backups and exports to CSV reach 67% of the local rate. No real cloud was tried. |
+
+[Someone else read](../second-reading-of-0.6.md) the changed tests, and [checked a record of requests](../record-of-saves-and-copies.md). While these were built, the fault check often broke its bound of 5 s on starved cores, mostly with a `wait`, and so did the commit before the splits. Each design's file has its runs.
+
 ## Not begun
 
-- The split of `gateway`, `leader` and `machine`. Only `shard/stages` and `gateway/outlook` were born in packages of their own. The paths for releases before 0.5 [are deleted](../upgrades-start-from-05.md).
-- The one policy, admission, buckets and all speed work.
-- Saved progress and second copies, which [have a model](../saves-and-copies.md). The jobs of [the whole bill's benchmark](../whole-bill.md) have no state yet.
-- The models of five voters with changing members, and of recalling unstarted jobs.
+- Waiters on wide bags (1831), and moves that use an index or a list of values.
+- All speed work, with the model of recalling unstarted jobs.
+- The machine's scripted tests, the sorting of the journal, and Python's import cycles.
+- Tests against real Slurm and Kubernetes, continuous backup, `follow`, rotating tokens, and everything for chemists.
 
 ## Limits of the fixes
 

@@ -1,4 +1,4 @@
-# 2450. A claim bears the mark of a keeper that has ended
+# 2390. A claim bears the mark of a keeper that has ended
 
 - **Found by.** `sim.TestSecondCopies`, in one of 440 seeds.
 - **How it showed.** A hung run was never told that its copy had finished. By the code, its lease would not have started either if its gateway had died.
