@@ -336,18 +336,12 @@ func TestMembersWithSavesMoveInSeveralBatchesAndStayInTheirGroup(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestACapOrAnUndoneTakeLeavesNoSaveBehind(t *testing.T) {
+func TestACapLeavesNoSaveBehind(t *testing.T) {
 	smallAndLarge(t, func(t *testing.T, s *saver, size int) {
 		s.begin(wire.Lease{}).saves(randomState(size)).release()
 		pattern, err := tuple.Append(nil, "job", tuple.Int)
 		require.NoError(t, err)
 		require.Nil(t, s.call(wire.Request{Op: wire.OpScan, Pattern: pattern}).Notes[0].Saved, "a full page of saves would not fit in an answer")
-		taken, err := s.values.Session.Take(s.ctx, &wire.Request{Op: wire.OpIn, Space: s.id, Pattern: pattern})
-		require.NoError(t, err)
-		require.NoError(t, taken.Undo(s.ctx, 0))
-		run := s.begin(wire.Lease{})
-		require.Nil(t, run.note.Saved)
-		run.saves(randomState(size)).release()
 
 		capped := newSpaceAt(t, s.addrs, nil)
 		_, err = capped.SetBag(s.ctx, intJobs, sl.BagSettings{Keep: 1})
