@@ -76,7 +76,7 @@ Some tests are weaker than before. Those of one slot without `ahead` no longer c
 - A lone persistent child fell from 8,400 to 1,100 empty jobs a second, and a lone script runs once a second, unless `ahead` is given. The published rates of HTTP takes are from before they needed an ID.
 - Python's `jobs` keeps its own rules for failures, and is not stopped when it loses a claim. A simpler rule either parked healthy jobs or never parked bad ones.
 - A vanished machine counts as a lone slot's company until its node notices.
-- Any tuple that is not parked counts as an open job for the refusal of a wait, results and parameters included.
+- Any tuple that is not parked counts as an open job for the refusal of a wait, results and parameters included. A load's notes did too, which once failed `test_the_rows_of_a_killed_program_are_not_taken_for_all`; now only its marker does.
 - Until three slow jobs have finished, `status` and a freshly opened dashboard call a first slow wave overdue (1852).
 - No cap can be set during the upgrade. The libraries of 0.5 name no version, cannot cancel members, and their opposite moves can chase each other.
 - A move without a cursor still takes the old path, one batch of an open take.

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/core/shard/leader/inspect"
 	"github.com/shardline/shardline/internal/core/shard/leader/quota"
+	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -34,7 +34,7 @@ func isRecordOfLoad(c command.Command) bool {
 	return isOut && out.Area == wire.Loading && !slices.ContainsFunc(out.Parcel.Runs, func(run command.Run) bool { return beginsLoad.Matches(tuple.FirstRow(run.Tuples)) })
 }
 
-var beginsLoad = tuple.MustParsePattern(inspect.LoadMarkers.Pattern())
+var beginsLoad = tuple.MustParsePattern(machine.LoadMarkers.Pattern())
 
 // spendsOrAsks reports whether a write may go on at once. If not, it is served or refused once its ask has an answer.
 func (l *leader) spendsOrAsks(c *call, a *quota.Allowance, bytes int64) bool {

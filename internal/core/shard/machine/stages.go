@@ -62,7 +62,12 @@ func (m *Machine) noteStage(c *command.NoteStage, _ *command.Decision) command.O
 	return command.Outcome{Status: command.Done}
 }
 
-// HasOpenJobs reports whether a space has a tuple here that is not parked, or a message on its way from here.
+// LoadMarkers is the signature of the tuples that mark unfinished loads. See wire.Loading.
+var LoadMarkers = tuple.AppendSignature(nil, []tuple.Field{{Kind: tuple.String, Data: []byte("loading")}, {Kind: tuple.String}, {Kind: tuple.String}})
+
+var anyLoadMarker = tuple.MustParsePattern(LoadMarkers.Pattern())
+
+// HasOpenJobs reports whether a space has a tuple here that is not parked, an unfinished load, or a message on its way from here.
 func (m *Machine) HasOpenJobs(space uint64) bool {
 	if m.claims.totalIn(space).count > 0 || m.Delays.HasDelayed(space) {
 		return true
@@ -72,7 +77,7 @@ func (m *Machine) HasOpenJobs(space uint64) bool {
 			return true
 		}
 	}
-	_, isLoading := m.store.NextBag(space, wire.Loading, nil, "")
+	_, isLoading := m.store.NextBag(space, wire.Loading, anyLoadMarker, "")
 	return isLoading || slices.ContainsFunc(m.Outboxes.Destinations(), func(shard uint32) bool { return m.Outboxes.PostedBytes(shard, space, 0) > 0 })
 }
 

@@ -151,9 +151,14 @@ func TestMarksAreStoredFromVersion6AndGoWithTheirSpace(t *testing.T) {
 func TestOpenJobsAreThoseThatAreNotParked(t *testing.T) {
 	r := newSavingRig(t, wire.Version6)
 	job := r.tupleOf("job", 1)
-	for space, area := range []wire.Area{wire.Parked, wire.Waiting, wire.Waiting.At(9), wire.Loading} {
+	for space, area := range []wire.Area{wire.Parked, wire.Waiting, wire.Waiting.At(9)} {
 		r.insert(r.BagOf(uint64(space+1), area, job), 1, job)
 		require.Equal(t, area != wire.Parked, r.HasOpenJobs(uint64(space+1)), area)
+	}
+	for i, tag := range []string{"input", "loading"} { // A load's other notes can outlast its marker.
+		note := r.tupleOf(tag, "job", "text")
+		r.insert(r.BagOf(4, wire.Loading, note), 1, note)
+		require.Equal(t, i == 1, r.HasOpenJobs(4), tag)
 	}
 	r.pass(5, job, job, true)
 	require.False(t, r.HasOpenJobs(5))

@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
+	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/admin"
@@ -227,14 +228,11 @@ func holdsMergeNotices(bag store.BagKey) bool {
 	return len(fields) == 3 && fields[2].Kind == tuple.Bool && strings.HasPrefix(string(fields[0].Data), wire.MergeNotice+"/")
 }
 
-// LoadMarkers is the signature of the tuples that mark unfinished loads. See wire.Loading.
-var LoadMarkers = tuple.AppendSignature(nil, []tuple.Field{{Kind: tuple.String, Data: []byte("loading")}, {Kind: tuple.String}, {Kind: tuple.String}})
-
 // inspectLoads also reports whether it left any out. Clients write the markers, so their number and size prove nothing.
 func (l *Leader) inspectLoads() (loads []admin.Load, cut bool) {
 	shorten := func(text string) string { return strings.ToValidUTF8(text[:min(len(text), reportedBytes)], "") }
 	for _, space := range l.Store.Spaces() {
-		bag, from := store.NewBagKey(space, wire.Loading, LoadMarkers), uint64(0)
+		bag, from := store.NewBagKey(space, wire.Loading, machine.LoadMarkers), uint64(0)
 		for row := 0; ; row++ {
 			first, end, count, bytes := l.Store.Span(bag, from, 1, markerBytes)
 			if count == 0 {
