@@ -40,7 +40,9 @@ type savingJob struct {
 	tip                   *jobState
 	epoch                 int
 	isFinished, isRemoved bool
-	kept                  []keptValue
+	// mayHaveSaved is set once a run has made a state. Until then, no take of the job may be refused.
+	mayHaveSaved bool
+	kept         []keptValue
 }
 
 type jobState struct {
@@ -138,7 +140,7 @@ func (sv *saving) steer(t *world.Task, c *client) {
 		job := world.Pick(s.World, open...)
 		request.Op, request.Pattern, request.Discard = wire.OpInp, encode("saving", job.number), s.Chance(0.5)
 		reply := c.insist(t, request)
-		if reply.Code != "" && (request.Discard || reply.Message != command.ErrTakesSaved.Message) {
+		if reply.Code != "" && (request.Discard || !job.mayHaveSaved || reply.Message != command.ErrTakesSaved.Message) {
 			s.unexpected(describe(&request), reply)
 		}
 		if job.isRemoved = reply.Count > 0; job.isRemoved && job.tip != nil {
@@ -267,6 +269,7 @@ func (r *savingRun) advance(t *world.Task) wire.Save {
 		state.step += r.state.step
 	}
 	r.states[name], r.state, r.serial = state, state, r.serial+1
+	r.job.mayHaveSaved = true
 	save := wire.Save{Claim: r.claim.Secret, Serial: r.serial, RanMillis: state.step}
 	if s.Chance(0.3) {
 		pieces := state.pieces

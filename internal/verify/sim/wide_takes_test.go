@@ -197,6 +197,7 @@ func TestANamedOutPassesOverAFullHomeAndIsStoredOnce(t *testing.T) {
 			}
 			w.newClientAt(w.servers[1]).must(w.task, out)
 		}
+		require.Contains(t, w.servers[0].node.Cluster().View().Replicas(w.homeOf("member")), full, "the home has left the full disk")
 		require.EqualValues(t, outs*size, w.operator.must(w.task, wire.Request{Op: wire.OpCount, Pattern: anyMember}).Count)
 	})
 }
