@@ -61,7 +61,7 @@ These changes, and the two marked below, allow more than before. **Nobody but th
 
 ## The runs
 
-All had Python callers. The first nine ran on four cores of a busy machine, and the others on eight cores of their own, beside other work on the same disk. The commit is the product's.
+All had Python callers. The first nine ran on four cores of a busy machine, and the last on eight cores of its own, beside other work on the same disk. The commit is the product's.
 
 | Commit | Seed | Run | Outcome |
 |---|--:|---|---|

@@ -4,6 +4,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 
 | Bug | Kind | State |
 |--:|---|---|
+| 2480 | Other | [Fixed](../record-of-saves-and-copies.md#what-the-runs-found) in 0.6 |
 | 2460 | Loss | [Open](2460-results-in-a-buffer.md); no fix is known |
 | 2461 | Wrong answer | [Open](2461-torn-write-in-place.md); only refusing writes in place would fix it |
 | 2462 | Loss | [Fixed](../bugs/2462-undone-take-drops-a-save.md) in 0.6 |
@@ -480,7 +481,7 @@ The changelog has each upgrade step.
 |---|---|---|
 | The fault check with default settings, on eight cores | Before and after 1610 to 1612 | **Failed** its bound of 5 s, after 476 and 492 s. It has not run since 1613. |
 | The same for 30 minutes with `--max-stall 60s`, only to cover the other promises; seed 2069715757, no Python | 17300428 | No violation in 4.6 million requests and 196 faults. **Twelve stalls passed 5 s,** and the longest took 7.9 s. Nine were moves, two `top`s and one a scan. |
-| [The second checker's whole plan](../record-of-release-05.md) | 17300428 | **Failed,** with no loss or wrong answer. Five requests took up to 5.3 s. Its three mistakes of its own, 1670 to 1672, are not mended. |
+| [The second checker's whole plan](../record-of-release-05.md) | 17300428 | **Failed,** with no loss or wrong answer. Five requests took up to 5.3 s. Its three mistakes of its own, 1670 to 1672, have [since been mended](../record-of-saves-and-copies.md#the-checkers-own-mistakes). |
 | The simulation | About 635fd88c and 17300428 | All 600 seeds from 8100001 passed, and all 2,000 from 8200001. |
 | Planted bugs | About 635fd88c | 272 of 277 were caught. The other five were planted anew, and then caught. |
 | The cases of earlier bugs and of sections F and H, with the long ones | About 635fd88c | **Nine of 366 failed.** Five show 88, 89 and 1009, one became 1660, and one is the unedited `work_ends_wrongly`. `update_reads_whole_bag_on_the_loop` and `reconnecting_holders_swamp_the_leader` each passed one later run on quieter cores. |
