@@ -78,7 +78,7 @@ All had Python callers. The first nine ran on four cores of a busy machine, and 
 
 ## The last runs
 
-All are at dbf3ec83, after the round's last change to the core, on eight cores and with Python. None was repeated.
+All ran on eight cores and with Python, and none was repeated. The first four are at dbf3ec83. Four commits then changed the product: a5eed732 (stages), 9f9e2b00 (drains and buckets), and f619c627 and d9da81b4 (Python's copying). Only the last run has those.
 
 | Check | Seed | Outcome |
 |---|--:|---|
@@ -86,6 +86,7 @@ All are at dbf3ec83, after the round's last change to the core, on eight cores a
 | The fault check with default settings | 1151068817 | **Failed** `live` after 98 s, in its 17th fault. See below. Its final audit found no loss or wrong answer in 332,698 requests. |
 | The same, with the 32 faults that it had not reached, and the same limits | 1151068817 | Passed: 934,570 requests, with a longest stall of 3.4 s. The cores were 84% busy. `two-disks` was left out, since it needs five replicas. |
 | The plan's fifth set of workloads, on five replicas with TLS, under 21 named faults that include `four-return` | 9 | Passed: 503,824 requests, with a longest stall of 1.98 s with a majority, and all 56 forgeries caught. |
+| That set with `steer`, `model` and `files`, on three replicas, under 8 faults, at 193c43fd | 10 | Passed: 333,762 requests, with a longest stall of 1.48 s with a majority, and all 101 forgeries caught. |
 
 **The failure.** `vary-replicas` began two seconds after `power-all`. During it, two `top`s of the deep bag took 6.4 and 5.5 s, and a scan 6.5 s. All were answered. Scans and moves had taken about 4 s already before the change began, and the campaign ran at under half its rate. That fits the open bug 171, which has its case and known issue. It was not traced, and the cores' load was not measured in that run.
 

@@ -1,7 +1,6 @@
 """A Python worker for the workloads `saves` and `copies`. Its jobs and its diary are those of runs.go."""
 
 import hashlib
-import os
 import random
 import sys
 import time
