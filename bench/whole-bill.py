@@ -5,11 +5,24 @@ import sys
 from pathlib import Path
 
 FIGURES = {
-    "ok": "verified", "done": "complete", "lost": "lost_percent", "gap": "reported_gap_points", "s/slot": "lost_s_per_slot",
-    "s": "seconds", "end": "end_s", "job": "longest_job_s", "exit": "last_exit_s", "cores": "server_cores",
-    "us": "server_us_per_job", "jobs": "jobs", "saves": "saves", "el": "unplanned_elections", "errs": "worker_errors",
-    "parked": "parked_jobs", "mib": "largest_node_mib",
-}  # fmt: skip
+    "ok": "verified",
+    "done": "complete",
+    "lost": "lost_percent",
+    "gap": "reported_gap_points",
+    "s/slot": "lost_s_per_slot",
+    "s": "seconds",
+    "end": "end_s",
+    "job": "longest_job_s",
+    "exit": "last_exit_s",
+    "cores": "server_cores",
+    "us": "server_us_per_job",
+    "jobs": "jobs",
+    "saves": "saves",
+    "el": "unplanned_elections",
+    "errs": "worker_errors",
+    "parked": "parked_jobs",
+    "mib": "largest_node_mib",
+}
 
 
 def short(value: object) -> str:
@@ -17,7 +30,9 @@ def short(value: object) -> str:
 
 
 def causes(shares: dict[str, float]) -> str:
-    return ",".join(f"{cause[:4]}{short(share)}" for cause, share in shares.items() if abs(share) >= 0.005)
+    return ",".join(
+        f"{cause[:4]}{short(share)}" for cause, share in shares.items() if abs(share) >= 0.005
+    )
 
 
 label, stem = sys.argv[1:]
@@ -27,7 +42,11 @@ except ValueError:
     print(label, "no report:", Path(stem + ".log").read_text()[-200:])
     sys.exit()
 words = [label] + [f"{name}={short(report[key])}" for name, key in FIGURES.items() if key in report]
-words += [f"[{causes(report[key])}]" for key in ("lost_by_cause", "reported_lost_by_cause") if key in report]
+words += [
+    f"[{causes(report[key])}]"
+    for key in ("lost_by_cause", "reported_lost_by_cause")
+    if key in report
+]
 if not report["verified"]:
     words.append(report["error"][:150])
 print(" ".join(words))

@@ -108,26 +108,105 @@ These are the full campaigns on small fleets, one run each, with a leader killed
 - The end lasts about one longest job, in which the fleet shrinks only by its deaths.
 - With the full 2 MB on 32 slots, compressed 240 times and with real notices of 3 s, `stopped` was 0 and `saving` 0.36.
 
-### Runs for 32 cores
+## On 32 cores
 
-Each is meant to take under four minutes, and none has been run at this size. Run them one at a time, with today's program and with that of `bench/build-fleet.sh`. That one will not end the first three, and then prints its figures so far and exits with 4.
+The machine was a virtual one with 32 AMD EPYC cores, 128 GiB, one ext4 disk and Go 1.26.8. `bench/whole-bill.sh` has the commands. Each part ran with the seeds 1, 2 and 3, with no warm-up, and every run is listed. The million with jobs of 10 s ran at 9f9e2b00, and all else at 01fb3d01 unless it says otherwise. Every fleet passed its audit, and none had a parked job. `BenchmarkLargeSaves` checks that each save is confirmed, but reads none back.
+
+| Mark | Result | Verdict |
+|---|---|---|
+| Simulations lose under 5% | 4.73, 6.06, 4.80 | Missed in one run, and narrowly met in two |
+| Bundles, likewise | 4.50, 4.93, 4.06 | Met |
+| Steered screen, likewise | 2.78, 4.65, 3.55 | Met |
+| The end is within twice the longest job | 0.9 to 1.7 times | Met in all twelve runs |
+| Copies cost under 1% | At most 0.04% | Met |
+| The reported bill is within one point | −1.71 to +0.43 | Missed in two of twelve runs |
+| Workers exit within 5 s | At most 0.23 s; with a million, 5.5, 2.2 and 2.2 s | Missed in one of twelve runs |
+| A million slots lose 60 s each | 62.0, 54.5, 51.5 s | Missed in one run |
+| They lose under 2% of an hour | Not run | Unknown |
+| 150 MB/s, with a neighbour's p99 under 250 ms | 128 to 175 MB/s, with 628 to 1,463 ms | Missed on one shared disk |
+| Saves add under a quarter to the servers' time | 1.05 cores became 2.89 | Missed with jobs of 30 min |
+
+Restarting every server in turn, and a wave of 12 GB within one notice, were not measured.
+
+### The three campaigns
+
+Each had its whole length, compressed to 180 s, and three nodes, of which the busiest leader was killed for good at 70 s. The three ran side by side, each on 10 or 11 cores of its own, and their servers used 2.8 to 3.8 cores. The cores waited for their host for 6, 1,237 and 767 s in all in runs 1, 2 and 3.
+
+| Campaign | Compressed | Slots | Other changes | Longest job, s |
+|---|--:|--:|---|--:|
+| Simulations | 960 times | 10,000 of 20,000 | States of 2,083 bytes, since they shrink with time | 15 |
+| Bundles | 480 times | 4,000 of a million | Machines of 8 and 16 slots | 7.5 |
+| Steered | 80 times | 3,000 of 30,000 | The same | 0.75 |
+
+The causes are in percent of the bill. The gap is the reported loss less the benchmark's, in points. `discarded` holds the copies, and Shardline reported the same share for them.
+
+| Campaign | Run | Lost, % | `end` | `idle` | `killed` | `stopped` | `saving` | `sick` | `discarded` | `overrun` | Gap | End, s | Last exit, s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Simulations | 1 | 4.73 | 1.53 | 0.44 | 1.23 | 0.10 | 0.19 | 1.19 | 0.04 | 0 | +0.27 | 22.5 | 0.08 |
+| | 2 | 6.06 | 1.11 | 1.19 | 1.40 | 0.41 | 0.60 | 1.30 | 0.02 | 0.03 | +0.07 | 21.1 | 0.07 |
+| | 3 | 4.80 | 1.24 | 0.76 | 1.25 | 0.28 | 0.35 | 0.88 | 0.03 | 0.01 | +0.43 | 20.5 | 0.12 |
+| Bundles | 1 | 4.50 | 2.60 | 0.26 | 0.49 | 0 | 0.05 | 1.07 | 0.01 | 0.01 | −0.68 | 10.3 | 0.14 |
+| | 2 | 4.93 | 2.18 | 0.71 | 0.53 | 0.03 | 0.39 | 1.02 | 0.01 | 0.06 | −0.84 | 8.4 | 0.06 |
+| | 3 | 4.06 | 2.29 | 0.42 | 0.49 | 0 | 0.13 | 0.69 | 0.01 | 0.03 | −0.54 | 10.2 | 0.13 |
+| Steered | 1 | 2.78 | 1.39 | 0.63 | 0.05 | 0.01 | 0 | 0.29 | 0.01 | 0.40 | −0.42 | 0.96 | 0.18 |
+| | 2 | 4.65 | 1.46 | 1.06 | 0.05 | 0.01 | 0 | 0.46 | 0 | 1.62 | −1.71 | 1.26 | 0.10 |
+| | 3 | 3.55 | 1.28 | 0.83 | 0.05 | 0.01 | 0 | 0.53 | 0.01 | 0.84 | −0.89 | 0.70 | 0.23 |
+
+Release 0.5 ended none of them within 225 s, so these are its losses up to then. To save time, its runs did not alternate with today's. Its nine fleets ran at once, with one core for the servers and one for the machines of each but the steered screen, which had six in all. That may have starved the simulations, so they ran again with ten cores each.
+
+| Campaign of 0.5 | Lost, % | `end` | `idle` | `killed` | `stopped` | `sick` |
+|---|---|---|---|---|---|---|
+| Simulations, on ten cores | 66.4, 64.9, 65.0 | Not reached | 28.9, 25.6, 27.0 | 17.4, 18.5, 18.3 | 17.2, 18.3, 18.6 | 1.6, 1.5, 1.0 |
+| Simulations, on two cores | 75.7, 73.8, 75.6 | Not reached | 47.7, 42.7, 47.0 | 12.7, 14.2, 12.6 | 12.6, 13.9, 14.0 | 1.6, 1.5, 1.0 |
+| Bundles | 17.2, 17.5, 17.4 | 1.2, 0.9, 1.3 | 0.6, 0.9, 1.0 | 7.4, 7.5, 7.6 | 6.9, 6.9, 6.8 | 1.1, 1.1, 0.7 |
+| Steered | 38.4, 38.5, 38.4 | 36.8, 36.8, 36.9 | 0.6, 0.5, 0.4 | 0 | 0 | 0.5, 0.6, 0.6 |
+
+- Why 0.5's simulations idle for a quarter of their time is unknown. It may be a timer that compression multiplies, so 65% should not be quoted as its real loss. Without `idle`, it lost 52 to 53% of the rest, which is mostly work that started again from nothing.
+- The simulations have little slack. `end`, `killed` and `sick` come to 3.4 to 4.0 points. In the run that missed, `killed` was largest, but the excess was in `idle`, `saving` and `stopped`: 2.2 points, against 0.7 on the quiet host. Those are round trips, and 5 ms stands for 5 s here. Repeat it with less compression first. After that, try letting a hung or slow machine's worker leave, for up to a point.
+- The end is the bundles' largest loss. Try letting idle machines leave once the remaining jobs have enough slots for their copies.
+- The steered screen's gap follows `overrun`, which is the time by which the benchmark's jobs woke late. Shardline cannot tell that from work. Without it, the gaps are −0.02, −0.09 and −0.05.
+- The reported total is better than its causes. In the simulations it gives 3.0 to 3.8 points to lost machines and 0.01 to slow ones, where the benchmark has 1.3 to 1.8 for `killed` and `stopped`, and 0.9 to 1.3 for `sick`.
+
+### A million slots
+
+This is the million of the first table, with second copies and no compression. It ran alone, and 0.5 alternated with today's build. The cores waited for their host for at most 146 s in a run.
+
+| Build | Run | Lost a slot, s | Lost, % | `end` | `idle` | `killed` and `stopped` | Gap | End, s | Last exit, s | Server µs a job | Worker errors | Busy at 10 s, thousands |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0.5 | 1 | 74.8 | 55.5 | 47.4 | 6.7 | 1.4 | | 63.7 | 4.1 | 129 | 23 | 716 |
+| | 2 | 97.2 | 61.8 | 49.3 | 11.3 | 1.2 | | 76.6 | 4.1 | 139 | 10 | 904 |
+| | 3 | Over 101.9 | 62.9 | 52.5 | 9.3 | 1.1 | | Over 85.7 | Not reached | 135 | 60 | 965 |
+| Today | 1 | 62.0 | 50.8 | 38.1 | 11.2 | 1.5 | −1.04 | 43.0 | 5.5 | 134 | 61 | 634 |
+| | 2 | 54.5 | 47.6 | 33.6 | 12.3 | 1.6 | +0.13 | 37.6 | 2.2 | 125 | 40 | 632 |
+| | 3 | 51.5 | 46.2 | 35.9 | 8.6 | 1.7 | +0.37 | 39.8 | 2.2 | 128 | 27 | 714 |
+
+- Today's end was shorter than 0.5's in all three pairs. However, 0.5 had ends of 38 and 43 s before, with the first seed, so its own range is wide, and today's equals its best. In these runs it started a few thousand jobs only after 110 s, and today's build did not.
+- Today's fleet gets busy more slowly: it had fewer busy slots at 10 s in every pair. The cause is unknown.
+- 52 to 62 s are 1.4 to 1.7% of an hour. The other 59 minutes would add their own losses, so an hour may well lose over 2%.
+- The end loses most, and results still reach the collectors late, in both builds. In today's runs the collectors got only 13,000 to 179,000 jobs from 60 to 80 s, and then about two million in ten seconds. Meanwhile the servers used 6 to 8 cores, the busy slots fell from 680,000 or more to under 300,000, and the count showed waiting jobs until about 80 s. A guess is that the claims of idle slots crowd out other requests. Profile the servers in that stretch first. The worker errors were not looked at.
+
+### Saves
+
+`BenchmarkLargeSaves` saves as fast as it can, so its neighbour meets a saturated cluster. All six nodes shared one disk, which took 8.4 bytes for each byte saved, or 1.1 to 1.5 GB a second. To find the cause, it ran again at 9f9e2b00 with the nodes' folders in memory. That does not count towards the mark.
+
+| Folders | Claims | MB/s | Neighbour's p99, ms | Server cores for 150 MB/s |
+|---|--:|---|---|---|
+| One disk | 1,500 | 175, 149, 128 | 1,114, 628, 1,463 | 4.7, 4.5, 4.3 |
+| Memory | 750 | 771, 770, 772 | 49, 77, 56 | 4.0, 3.9, 3.9 |
+
+So the disk is the limit. Six servers would each write 210 MB a second, which remains to be run on six disks. Each replica writes a byte 2.8 times, so try keeping large pieces out of compactions, and admitting them more slowly while syncs are slow.
+
+A million slots with jobs of 30 min ran once with saves of 1 KB a minute, and once without. These are the means from 70 to 130 s, after a boot of 60 s.
+
+| Saves | Server cores | Written, MB/s | Largest node, MiB |
+|---|--:|--:|--:|
+| None | 1.05 | 2 | 804 |
+| 1 KB a minute | 2.89 | 213 | 1,685 |
+
+That is 110 µs a save, and 174% more. It had not levelled off: the last 20 s took 3.8 cores and wrote 300 MB a second. The base is an almost idle cluster. Against the 8.5 cores of a million slots with jobs of 10 s, the added time is 22%, or 33% in those 20 s. Each replica writes 4.3 KB for a save, and the saves came in only 1,490 requests a second, so look at the cost of storing them first.
+
+This command, which has not been run, asks about a wave of 12 GB. If all is stored within the notice, `resumed_runs` is about 6,000.
 
 ```
-f() { timeout -k 5 235 taskset -c 12-31 bin/shardline bench fleet --server-cpus 0-11 --json "$@"; }
-f --kill-leader --duration 215s --campaign simulations --compress 960 --state-bytes 2083
-f --kill-leader --duration 215s --campaign bundles --compress 480 --slots 10000
-f --kill-leader --duration 215s --campaign steered --compress 80 --slots 6000 --machine-slots 8,16
-f --kill-leader --duration 170s --slots 1000000 --work 60s --longest-job 30s --preempt 30 --waves-to 60s --second-copies
-f --duration 150s --warm-up 90s --slots 1000000 --job-length 30m --save-every 1m
-f --duration 150s --warm-up 90s --slots 1000000 --job-length 30m
-f --nodes 6 --duration 90s --warm-up 30s --slots 750 --job-length 1000h --save-every 10s --state-bytes 2000000
-f --nodes 6 --duration 90s --slots 20000 --job-length 1000h --save-every 5m --state-bytes 2000000 --preempt 30 --waves 1 --waves-to 30s --noticed 100 --grace 20s
+shardline bench fleet --nodes 6 --duration 90s --slots 20000 --job-length 1000h --save-every 5m --state-bytes 2000000 --preempt 30 --waves 1 --waves-to 30s --noticed 100 --grace 20s
 ```
-
-| Line | Question |
-|---|---|
-| 1 to 3 | `lost_percent` of the three campaigns. The simulations' states shrink with time, so that the servers get the real 133 MB a second, but as 64,000 small saves. |
-| 4 | The million of the table above, and its `last_exit_s`. |
-| 5 and 6 | What 1 KB a minute from a million slots adds to `server_cores`. |
-| 7 | 150 MB a second of large states. |
-| 8 | A wave of 12 GB. If all were stored within the notice, `resumed_runs` is about 6,000. |
