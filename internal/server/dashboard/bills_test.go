@@ -65,10 +65,13 @@ func TestThePageHasAdviceForEveryCause(t *testing.T) {
 	}
 	statement, err := json.Marshal(times.Statement(false))
 	require.NoError(t, err)
-	evaluate[bool](p, `import("/dashboard/bills.js").then(({ showBills }) => {
+	// The page's own refreshes clear the panel, so the script that fills it also reads it.
+	shown := evaluate[[]string](p, `import("/dashboard/bills.js").then(({ showBills }) => {
 		document.querySelector("main").hidden = false;
-		return !showBills([{ space: "default", ...`+string(statement)+` }]);
+		showBills([{ space: "default", ...`+string(statement)+` }]);
+		return [...document.querySelectorAll(".bill dl, .bill li p:not(:empty)")]
+			.filter((e) => e.checkVisibility()).map((e) => e.innerText.replace(/\s+/g, " "));
 	})`)
-	p.showsText(".bill dl", "Paid 11 slot-hours Useful 18.2% In progress 9.1% Lost 72.7%")
-	require.Equal(t, len(bill.Causes), p.count(".bill li p:not(:empty)"))
+	require.Len(t, shown, 1+len(bill.Causes))
+	require.Equal(t, "Paid 11 slot-hours Useful 18.2% In progress 9.1% Lost 72.7%", shown[0])
 }
