@@ -62,7 +62,9 @@ Some tests are weaker than before. Those of one slot without `ahead` no longer c
 | [Five voters](../five-voters.md) | The default is still three, and the sizes have not been compared on the fleet. |
 | [Buckets](../buckets.md) | Backups and exports to CSV reach 67% of the local rate. No real cloud was tried. |
 
-[Someone else read](../second-reading-of-0.6.md) the changed tests, and [checked a record of requests](../record-of-saves-and-copies.md). While these were built, the fault check often broke its bound of 5 s on starved cores, mostly with a `wait`, and so did the commit before the splits. Each design's file has its runs.
+[The whole bill](../whole-bill.md#on-32-cores) has the state of each target. [Someone else read](../second-reading-of-0.6.md) the changed tests, and [checked a record of requests](../record-of-saves-and-copies.md). While these were built, the fault check often broke its bound of 5 s on starved cores, mostly with a `wait`, and so did the commit before the splits. Each design's file has its runs. **The default fault check broke it on eight idle cores too,** after 98 s, in the new fault `vary-replicas`.
+
+The second checker's `four-return` excuses any node that reports damage, and should excuse only those that it has harmed. `TestThePageHasAdviceForEveryCause` once failed by a race with the page's refresh, and nobody else has read its mend. The cases of earlier bugs have still not all been run.
 
 ## Not begun
 
