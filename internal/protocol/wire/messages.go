@@ -178,6 +178,8 @@ type Request struct {
 	Digests bool `msg:"digests,omitempty"`
 	// Linger lets a busy node keep an OpFinish or OpSettle for a tick, to run it with others. Nodes before release 0.4 ignore it.
 	Linger bool `msg:"linger,omitempty"`
+	// LingerMillis, beside Linger, lets it keep the request for that long instead. Nodes before release 0.6 ignore it.
+	LingerMillis uint32 `msg:"linger_ms,omitempty"`
 	// Shard holds all the claims of an OpSettle, and Groups say how they end.
 	Shard  uint32  `msg:"shard,omitempty"`
 	Groups []Group `msg:"groups,omitempty,limit=1024"`

@@ -2815,8 +2815,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(54)
-	var zb0001Mask uint64 /* 54 bits */
+	zb0001Len := uint32(55)
+	var zb0001Mask uint64 /* 55 bits */
 	_ = zb0001Mask
 	if z.Stamp == 0 {
 		zb0001Len--
@@ -2882,145 +2882,149 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Shard == 0 {
+	if z.LingerMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Groups == nil {
+	if z.Shard == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Saves == nil {
+	if z.Groups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.AsState == false {
+	if z.Saves == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Afresh == false {
+	if z.AsState == false {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.After.IsZero() {
+	if z.Afresh == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Judging == nil {
+	if z.After.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Field == 0 {
+	if z.Judging == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Lowest == false {
+	if z.Field == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Numbers == 0 {
+	if z.Lowest == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Split == false {
+	if z.Numbers == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Walk == false {
+	if z.Split == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Alone == false {
+	if z.Walk == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.ToSpace == 0 {
+	if z.Alone == false {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.ToPriority == nil {
+	if z.ToSpace == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.StopAtLoads == false {
+	if z.ToPriority == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Interrupted == false {
+	if z.StopAtLoads == false {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Streak == 0 {
+	if z.Interrupted == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.DelayMillis == 0 {
+	if z.Streak == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Attempt == nil {
+	if z.DelayMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Token == 0 {
+	if z.Attempt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Fresh == false {
+	if z.Token == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Offers == false {
+	if z.Fresh == false {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.PatienceMillis == 0 {
+	if z.Offers == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Cancel == false {
+	if z.PatienceMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.Kept == 0 {
+	if z.Cancel == false {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.Claims == nil {
+	if z.Kept == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.Check == false {
+	if z.Claims == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
 	}
-	if z.Columns == false {
+	if z.Check == false {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
 	}
-	if z.Value == nil {
+	if z.Columns == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000000
 	}
-	if z.ForClaim == nil {
+	if z.Value == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000000
 	}
-	if z.Park == false {
+	if z.ForClaim == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000000
 	}
-	if z.ForJobs == false {
+	if z.Park == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000000
 	}
-	if z.OrWaiting == false {
+	if z.ForJobs == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000000
 	}
-	if z.Discard == false {
+	if z.OrWaiting == false {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000000
+	}
+	if z.Discard == false {
+		zb0001Len--
+		zb0001Mask |= 0x40000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3143,11 +3147,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Linger)
 		}
 		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "linger_ms"
+			o = append(o, 0xa9, 0x6c, 0x69, 0x6e, 0x67, 0x65, 0x72, 0x5f, 0x6d, 0x73)
+			o = msgp.AppendUint32(o, z.LingerMillis)
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "shard"
 			o = append(o, 0xa5, 0x73, 0x68, 0x61, 0x72, 0x64)
 			o = msgp.AppendUint32(o, z.Shard)
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "groups"
 			o = append(o, 0xa6, 0x67, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
@@ -3159,7 +3168,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "saves"
 			o = append(o, 0xa5, 0x73, 0x61, 0x76, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Saves)))
@@ -3171,17 +3180,17 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "as_state"
 			o = append(o, 0xa8, 0x61, 0x73, 0x5f, 0x73, 0x74, 0x61, 0x74, 0x65)
 			o = msgp.AppendBool(o, z.AsState)
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "afresh"
 			o = append(o, 0xa6, 0x61, 0x66, 0x72, 0x65, 0x73, 0x68)
 			o = msgp.AppendBool(o, z.Afresh)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "after"
 			o = append(o, 0xa5, 0x61, 0x66, 0x74, 0x65, 0x72)
 			o, err = z.After.MarshalMsg(o)
@@ -3190,7 +3199,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "judging"
 			o = append(o, 0xa7, 0x6a, 0x75, 0x64, 0x67, 0x69, 0x6e, 0x67)
 			if z.Judging == nil {
@@ -3203,42 +3212,42 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "field"
 			o = append(o, 0xa5, 0x66, 0x69, 0x65, 0x6c, 0x64)
 			o = msgp.AppendUint32(o, z.Field)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "lowest"
 			o = append(o, 0xa6, 0x6c, 0x6f, 0x77, 0x65, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.Lowest)
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "numbers"
 			o = append(o, 0xa7, 0x6e, 0x75, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendUint64(o, z.Numbers)
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "split"
 			o = append(o, 0xa5, 0x73, 0x70, 0x6c, 0x69, 0x74)
 			o = msgp.AppendBool(o, z.Split)
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "walk"
 			o = append(o, 0xa4, 0x77, 0x61, 0x6c, 0x6b)
 			o = msgp.AppendBool(o, z.Walk)
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "alone"
 			o = append(o, 0xa5, 0x61, 0x6c, 0x6f, 0x6e, 0x65)
 			o = msgp.AppendBool(o, z.Alone)
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "to_space"
 			o = append(o, 0xa8, 0x74, 0x6f, 0x5f, 0x73, 0x70, 0x61, 0x63, 0x65)
 			o = msgp.AppendUint64(o, z.ToSpace)
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "to_priority"
 			o = append(o, 0xab, 0x74, 0x6f, 0x5f, 0x70, 0x72, 0x69, 0x6f, 0x72, 0x69, 0x74, 0x79)
 			if z.ToPriority == nil {
@@ -3247,27 +3256,27 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, *z.ToPriority)
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "stop_at_loads"
 			o = append(o, 0xad, 0x73, 0x74, 0x6f, 0x70, 0x5f, 0x61, 0x74, 0x5f, 0x6c, 0x6f, 0x61, 0x64, 0x73)
 			o = msgp.AppendBool(o, z.StopAtLoads)
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "interrupted"
 			o = append(o, 0xab, 0x69, 0x6e, 0x74, 0x65, 0x72, 0x72, 0x75, 0x70, 0x74, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Interrupted)
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "streak"
 			o = append(o, 0xa6, 0x73, 0x74, 0x72, 0x65, 0x61, 0x6b)
 			o = msgp.AppendUint64(o, z.Streak)
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "delay_ms"
 			o = append(o, 0xa8, 0x64, 0x65, 0x6c, 0x61, 0x79, 0x5f, 0x6d, 0x73)
 			o = msgp.AppendUint64(o, z.DelayMillis)
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "attempt"
 			o = append(o, 0xa7, 0x61, 0x74, 0x74, 0x65, 0x6d, 0x70, 0x74)
 			if z.Attempt == nil {
@@ -3280,37 +3289,37 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Attempt.Reservation)
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "token"
 			o = append(o, 0xa5, 0x74, 0x6f, 0x6b, 0x65, 0x6e)
 			o = msgp.AppendUint64(o, z.Token)
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "fresh"
 			o = append(o, 0xa5, 0x66, 0x72, 0x65, 0x73, 0x68)
 			o = msgp.AppendBool(o, z.Fresh)
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "offers"
 			o = append(o, 0xa6, 0x6f, 0x66, 0x66, 0x65, 0x72, 0x73)
 			o = msgp.AppendBool(o, z.Offers)
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "patience_ms"
 			o = append(o, 0xab, 0x70, 0x61, 0x74, 0x69, 0x65, 0x6e, 0x63, 0x65, 0x5f, 0x6d, 0x73)
 			o = msgp.AppendUint32(o, z.PatienceMillis)
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "cancel"
 			o = append(o, 0xa6, 0x63, 0x61, 0x6e, 0x63, 0x65, 0x6c)
 			o = msgp.AppendBool(o, z.Cancel)
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "kept"
 			o = append(o, 0xa4, 0x6b, 0x65, 0x70, 0x74)
 			o = msgp.AppendUint32(o, z.Kept)
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "claims"
 			o = append(o, 0xa6, 0x63, 0x6c, 0x61, 0x69, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
@@ -3321,17 +3330,17 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Claims[za0004].Secret)
 			}
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "check"
 			o = append(o, 0xa5, 0x63, 0x68, 0x65, 0x63, 0x6b)
 			o = msgp.AppendBool(o, z.Check)
 		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "columns"
 			o = append(o, 0xa7, 0x63, 0x6f, 0x6c, 0x75, 0x6d, 0x6e, 0x73)
 			o = msgp.AppendBool(o, z.Columns)
 		}
-		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
 			// string "value"
 			o = append(o, 0xa5, 0x76, 0x61, 0x6c, 0x75, 0x65)
 			if z.Value == nil {
@@ -3344,7 +3353,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
 			// string "for_claim"
 			o = append(o, 0xa9, 0x66, 0x6f, 0x72, 0x5f, 0x63, 0x6c, 0x61, 0x69, 0x6d)
 			if z.ForClaim == nil {
@@ -3356,22 +3365,22 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.ForClaim.Secret)
 			}
 		}
-		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
 			// string "park"
 			o = append(o, 0xa4, 0x70, 0x61, 0x72, 0x6b)
 			o = msgp.AppendBool(o, z.Park)
 		}
-		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
 			// string "for_jobs"
 			o = append(o, 0xa8, 0x66, 0x6f, 0x72, 0x5f, 0x6a, 0x6f, 0x62, 0x73)
 			o = msgp.AppendBool(o, z.ForJobs)
 		}
-		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000000) == 0 { // if not omitted
 			// string "or_waiting"
 			o = append(o, 0xaa, 0x6f, 0x72, 0x5f, 0x77, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
 			o = msgp.AppendBool(o, z.OrWaiting)
 		}
-		if (zb0001Mask & 0x20000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000000) == 0 { // if not omitted
 			// string "discard"
 			o = append(o, 0xa7, 0x64, 0x69, 0x73, 0x63, 0x61, 0x72, 0x64)
 			o = msgp.AppendBool(o, z.Discard)
@@ -3572,6 +3581,12 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Linger, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Linger")
+				return
+			}
+		case "linger_ms":
+			z.LingerMillis, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LingerMillis")
 				return
 			}
 		case "shard":
@@ -3970,7 +3985,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint32Size + msgp.Uint64Size
 	}
-	s += 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 6 + z.Reads.Msgsize() + 8 + msgp.BoolSize + 7 + msgp.BoolSize + 6 + msgp.Uint32Size + 7 + msgp.ArrayHeaderSize
+	s += 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 6 + z.Reads.Msgsize() + 8 + msgp.BoolSize + 7 + msgp.BoolSize + 10 + msgp.Uint32Size + 6 + msgp.Uint32Size + 7 + msgp.ArrayHeaderSize
 	for za0002 := range z.Groups {
 		s += z.Groups[za0002].Msgsize()
 	}
