@@ -26,15 +26,20 @@ const (
 	fates
 )
 
+var fateNames = [fates]string{"stored", "refused", "unanswered", "cancelled", "killed", "stopped", "unended"}
+
 // run is one try of a job in one slot.
 type run struct {
-	Job    int64
-	Site   int
-	Kind   kind
-	Health health
-	Fate   fate
+	Job           int64
+	Machine, Site int
+	Kind          kind
+	Health        health
+	Fate          fate
 	// Length is what the job needs on a healthy machine. A busy load generator lets it end later. Reported is when its fate was known.
 	Length, Start, End, Reported time.Duration
+	// Waited is how long its slot had been without a job. For the first, that counts from when the machine had connected.
+	Waited       time.Duration
+	IsSlotsFirst bool
 
 	// ID is 0 unless the run could save. It began From a state, once IsRestored, and was Paused for restoring and saving.
 	ID         uint64
@@ -59,10 +64,13 @@ type timeSpent struct {
 
 // paidLife is the time for which a machine was on.
 type paidLife struct {
-	Site, Slots int
-	Kind        kind
-	Health      health
-	From, To    time.Duration
+	Number, Site, Slots int
+	Kind                kind
+	Health              health
+	From, To            time.Duration
+	// ConnectedAt may be never.
+	ConnectedAt   time.Duration
+	IsReplacement bool
 	// WasPreempted is false if its worker ended by itself, or with the benchmark.
 	WasPreempted bool
 }
@@ -148,10 +156,17 @@ type account struct {
 	machineSeconds float64
 	// lastOff is when the last machine went off, and longestJob is what the longest counted job needs.
 	lastOff, longestJob time.Duration
+
+	// careers has every machine by its number.
+	careers map[int]*career
+	waits   waits
+	// These are parts of the idle time. In the rest of it, slots waited for a job that never came.
+	connecting, awaitingFirst, awaitingNext series
 }
 
 func newAccount(c *Config) *account {
-	a, steps := &account{open: map[int64][]run{}}, c.Duration/step
+	a, steps := &account{open: map[int64][]run{}, careers: map[int]*career{}}, c.Duration/step
+	a.connecting, a.awaitingFirst, a.awaitingNext = make(series, steps), make(series, steps), make(series, steps)
 	open := func(site Site) *siteAccount {
 		s := &siteAccount{Site: site, paid: make(series, steps), overrun: make(series, steps), paused: make(series, steps), finishes: make([]int64, steps)}
 		for f := range s.spent {
@@ -174,7 +189,19 @@ func (a *account) partsOf(site int, k kind, h health) [3]*siteAccount {
 	return [...]*siteAccount{a.sites[site], a.byKind[k], a.byHealth[min(h, 1)]}
 }
 
+func (a *account) careerOf(machine int) *career {
+	if a.careers[machine] == nil {
+		a.careers[machine] = new(career)
+	}
+	return a.careers[machine]
+}
+
 func (a *account) addLife(l paidLife) {
+	a.careerOf(l.Number).paidLife = l
+	a.connecting.add(l.From, min(l.ConnectedAt, l.To), int64(l.Slots))
+	if l.ConnectedAt != never {
+		a.waits.add(forConnection, l.ConnectedAt-l.From)
+	}
 	for _, s := range a.partsOf(l.Site, l.Kind, l.Health) {
 		s.paid.add(l.From, l.To, int64(l.Slots))
 	}
@@ -185,6 +212,15 @@ func (a *account) addLife(l paidLife) {
 }
 
 func (a *account) addRun(r run) {
+	a.careerOf(r.Machine).addRun(r)
+	kind, awaiting := forNextJob, a.awaitingNext
+	if r.IsSlotsFirst {
+		kind, awaiting = forFirstJob, a.awaitingFirst
+	}
+	awaiting.add(r.Start-r.Waited, r.Start, 1)
+	if a.waits.add(kind, r.Waited); r.Fate == stored {
+		a.waits.add(forFinish, r.Reported-r.End)
+	}
 	if r.Fate == refused || r.Fate == unanswered || r.ID != 0 {
 		a.open[r.Job] = append(a.open[r.Job], r)
 	} else {

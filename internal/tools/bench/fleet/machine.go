@@ -35,8 +35,8 @@ type machine struct {
 	dockers                            []screen.Worker
 
 	mu sync.Mutex
-	// onAt is never until it has booted.
-	onAt, offAt time.Duration
+	// Each is never until it has come.
+	onAt, connectedAt, offAt time.Duration
 	// idleSince is never for a slot that has a job.
 	idleSince []time.Duration
 	// ended has the runs whose outcomes the library has yet to report, by job.
@@ -44,7 +44,7 @@ type machine struct {
 }
 
 func newMachine(ctx context.Context, h *host, l life) *machine {
-	m := &machine{life: l, host: h, onAt: never, offAt: never}
+	m := &machine{life: l, host: h, onAt: never, connectedAt: never, offAt: never}
 	m.line = newLine(h.links[l.Site], l.Number, l.KillAt != never || h.Links[l.Site].CutFor > 0, h.fail)
 	m.powered, m.cutPower = context.WithCancel(ctx)
 	m.running, m.stopRunning = context.WithCancel(m.powered)
@@ -96,6 +96,7 @@ func (m *machine) live() {
 
 func (m *machine) work() error {
 	if m.Kind != simulated {
+		m.connected() // A real worker does not say when it has, so that is part of the wait for its first job.
 		return m.runWorker()
 	}
 	client, err := m.host.Access.connect(m.working, shardline.WithDialer(m.line.dial), shardline.WithLog(func(string) {}))
@@ -105,6 +106,7 @@ func (m *machine) work() error {
 		}
 		return err
 	}
+	m.connected()
 	defer func() { _ = client.Close() }() // Work has reported what is undecided
 	defer context.AfterFunc(m.powered, func() { _ = client.Close() })()
 	options := []shardline.Option{shardline.WithSlots(m.Slots), screen.WithParam, shardline.WithObserver(m.observe), shardline.WithGrace(m.host.Grace), shardline.WithLease(m.host.Lease)}
@@ -119,6 +121,12 @@ func (m *machine) work() error {
 		return nil
 	}
 	return err
+}
+
+func (m *machine) connected() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.connectedAt = min(m.connectedAt, m.host.now())
 }
 
 // stop is what SIGTERM does to a worker. The loop hears first, or it would take its jobs' ends for failures.
@@ -161,7 +169,10 @@ func (m *machine) turnOff() {
 		}
 	}
 	m.ended = nil
-	paid := paidLife{m.Site, m.Slots, m.Kind, m.Health, m.onAt, m.offAt, m.offAt >= min(m.NoticeAt, m.KillAt)}
+	paid := paidLife{
+		Number: m.Number, Site: m.Site, Slots: m.Slots, Kind: m.Kind, Health: m.Health, From: m.onAt, To: m.offAt, ConnectedAt: m.connectedAt,
+		IsReplacement: m.Number != m.Place, WasPreempted: m.offAt >= min(m.NoticeAt, m.KillAt),
+	}
 	m.host.note(func(n *news) { n.Lives = append(n.Lives, paid) })
 	m.host.on.Add(-1)
 }
@@ -202,10 +213,11 @@ func (m *machine) handle(ctx context.Context, job shardline.Tuple) (shardline.Ef
 // begin reports false if the machine is off, or the measurement over.
 func (m *machine) begin(slot int, job int64) (r run, ok bool) {
 	h := m.host
-	r = run{Job: job, Site: m.Site, Kind: m.Kind, Health: m.Health, Length: h.lengthOf(job)}
+	r = run{Job: job, Machine: m.Number, Site: m.Site, Kind: m.Kind, Health: m.Health, Length: h.lengthOf(job)}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	r.Start = h.now()
+	r.Waited, r.IsSlotsFirst = r.Start-max(m.idleSince[slot], m.connectedAt), m.idleSince[slot] == m.onAt
 	m.endWait(slot, r.Start)
 	if m.offAt != never || r.Start >= h.Duration {
 		return r, false

@@ -36,6 +36,8 @@ const (
 	hung
 )
 
+var healthNames = [...]string{"healthy", "slow", "hung"}
+
 // stretch returns how long a job of this length takes.
 func (h health) stretch(length time.Duration) time.Duration {
 	const slowdown = 5

@@ -127,6 +127,7 @@ func (t *trial) report() bench.Report {
 	var timeline, sites, workers []bench.Report
 	for from := time.Duration(0); from < t.Duration; from += t.Interval {
 		line := between(from, min(from+t.Interval, t.Duration))
+		maps.Copy(line, a.shares(from, min(from+t.Interval, t.Duration)))
 		line["from_s"], line["max_wait_ms"] = from.Seconds(), t.longestWaits[len(timeline)].Milliseconds()
 		timeline = append(timeline, line)
 	}
@@ -144,10 +145,12 @@ func (t *trial) report() bench.Report {
 	maps.Copy(r, bench.Report{
 		"timeline": timeline, "sites": sites, "workers": workers, "slots": t.Slots, "machines": t.machines, "processes": len(t.processes),
 		"seconds": (t.Duration - t.WarmUp).Seconds(), "jobs": a.runs[stored], "worker_errors": t.workerErrors,
+		"waits": a.waits.report(), "start_unix_s": float64(t.start.UnixMilli()) / 1000,
 		"max_wait_ms": round(slices.Max(t.longestWaits).Seconds() * 1000),
 	})
 	if t.isWhole() {
 		maps.Copy(r, a.bill(t.ends, t.Steps, t.Duration))
+		r["phases"], r["least_s"] = a.phases(t.Duration), round(a.leastTime(t.Duration).Seconds())
 		r["lost_s_per_slot"], r["parked_jobs"] = round((r["paid_s"].(float64)-r["useful_s"].(float64))/float64(t.Slots)), t.parked
 		if maps.Copy(r, t.reported); t.reported != nil {
 			r["reported_gap_points"] = round(r["reported_lost_percent"].(float64) - r["lost_percent"].(float64))
@@ -196,6 +199,13 @@ func Print(w io.Writer, r bench.Report) error {
 		printTable("timeline", "from_s "+parts+" max_wait_ms server_cores")
 		printTable("sites", "site rtt_ms "+parts+" cut_runs_discarded_percent busy_after_cut_s")
 		printTable("workers", "kind "+parts)
+		printTable("waits", "wait count p50_ms p90_ms p99_ms max_ms")
+	}
+	if lines, isWhole := r["phases"].([]bench.Report); isWhole {
+		printTable("phases", "phase machines half_s p90_s last_s computing_percent saving_percent connecting_percent first_job_percent next_job_percent no_job_percent")
+		for _, line := range lines {
+			rest[fmt.Sprint("last_in_", line["phase"])] = line["last"]
+		}
 	}
 	for _, whose := range []string{"", "reported_"} {
 		causes, _ := r[whose+"lost_by_cause"].(map[string]float64)
