@@ -68,9 +68,9 @@ type paidLife struct {
 	Kind                kind
 	Health              health
 	From, To            time.Duration
-	// ConnectedAt may be never.
-	ConnectedAt   time.Duration
-	IsReplacement bool
+	// DryAt is when the first of its slots had ended its last job. Both may be never.
+	ConnectedAt, DryAt time.Duration
+	IsReplacement      bool
 	// WasPreempted is false if its worker ended by itself, or with the benchmark.
 	WasPreempted bool
 }

@@ -160,6 +160,7 @@ func (m *machine) turnOff() {
 	if m.onAt == never {
 		return
 	}
+	dryAt := slices.Min(m.idleSince)
 	for slot := range m.idleSince {
 		m.endWait(slot, m.offAt)
 	}
@@ -170,7 +171,7 @@ func (m *machine) turnOff() {
 	}
 	m.ended = nil
 	paid := paidLife{
-		Number: m.Number, Site: m.Site, Slots: m.Slots, Kind: m.Kind, Health: m.Health, From: m.onAt, To: m.offAt, ConnectedAt: m.connectedAt,
+		Number: m.Number, Site: m.Site, Slots: m.Slots, Kind: m.Kind, Health: m.Health, From: m.onAt, To: m.offAt, ConnectedAt: m.connectedAt, DryAt: dryAt,
 		IsReplacement: m.Number != m.Place, WasPreempted: m.offAt >= min(m.NoticeAt, m.KillAt),
 	}
 	m.host.note(func(n *news) { n.Lives = append(n.Lives, paid) })

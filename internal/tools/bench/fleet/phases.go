@@ -14,8 +14,8 @@ import (
 type career struct {
 	paidLife
 	// started counts the slots that have had a job, the last of them at fullAt.
-	started           int
-	fullAt, lastStart time.Duration
+	started int
+	fullAt  time.Duration
 	// last is the run that ended last.
 	last run
 }
@@ -24,7 +24,7 @@ func (c *career) addRun(r run) {
 	if r.IsSlotsFirst {
 		c.started, c.fullAt = c.started+1, max(c.fullAt, r.Start)
 	}
-	if c.lastStart = max(c.lastStart, r.Start); r.End > c.last.End {
+	if r.End > c.last.End {
 		c.last = r
 	}
 }
@@ -50,7 +50,7 @@ type phase struct {
 var phases = []phase{
 	{"connect", true, func(c *career) time.Duration { return c.ConnectedAt }},
 	{"first_jobs", true, func(c *career) time.Duration { return onlyIf(c.started == c.Slots, c.fullAt) }},
-	{"steady", false, func(c *career) time.Duration { return onlyIf(c.started > 0, c.lastStart) }},
+	{"steady", false, func(c *career) time.Duration { return onlyIf(c.started > 0, c.DryAt) }},
 	{"end", false, func(c *career) time.Duration { return onlyIf(c.started > 0, c.last.End) }},
 	{"exit", false, func(c *career) time.Duration { return c.To }},
 }
