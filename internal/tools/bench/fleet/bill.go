@@ -39,7 +39,6 @@ func (a *account) bill(ends []ending, steps int, to time.Duration) bench.Report 
 		},
 	}
 	if isComplete {
-		r["empty_s"], r["last_result_s"] = round(ends[steps-1].EmptyAt.Seconds()), round(ends[steps-1].DoneAt.Seconds())
 		r["last_exit_s"] = round((a.lastOff - ends[steps-1].DoneAt).Seconds())
 	}
 	if a.preempted > 0 {

@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -50,6 +51,8 @@ type trial struct {
 	ends []ending
 	// reported is the cluster's own bill for it.
 	reported bench.Report
+	// leftStates counts the unfinished jobs that had a state at the end.
+	leftStates atomic.Int64
 
 	mu      sync.Mutex
 	account *account
@@ -162,7 +165,10 @@ func (t *trial) run(ctx context.Context) (bench.Report, error) {
 	t.logf("%.0f s: every machine is off; checking the jobs", t.now().Seconds())
 	defer time.AfterFunc(t.MaxWait, func() { fail(fmt.Errorf("the check took longer than the --timeout of %v", t.MaxWait)) }).Stop()
 	var done int64
-	err := t.takeUnfinished(ctx)
+	err := t.readLeftovers(ctx)
+	if err == nil {
+		err = t.takeUnfinished(ctx)
+	}
 	if err == nil {
 		close(workDone)
 		collectors.Wait()

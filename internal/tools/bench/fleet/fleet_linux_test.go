@@ -86,6 +86,12 @@ func TestAWholeCampaignRunsItsStepsOnMachinesThatKeepDying(t *testing.T) {
 		require.Positive(t, report["mean_lifetime_s"])
 		require.Greater(t, report["reported_paid_s"], 0.9*report["useful_s"].(float64))
 		require.InDelta(t, report["reported_lost_percent"], report["lost_percent"].(float64)+report["reported_gap_points"].(float64), 0.01)
+		require.Less(t, report["least_s"], report["seconds"])
+		require.Len(t, report["waits"], int(kindsOfWait))
+		require.Len(t, report["phases"], len(phases))
+		for _, line := range report["timeline"].([]any) {
+			require.GreaterOrEqual(t, line.(map[string]any)["no_job_percent"], 0.0, "no idle time has two causes")
+		}
 		requireWholeBill(t, report)
 	}
 }
@@ -139,6 +145,13 @@ func TestJobsThatOutliveTheirMachinesResume(t *testing.T) {
 		require.Positive(t, report["resumed_runs"])
 		requireWholeBill(t, report)
 	}
+}
+
+func TestJobsThatAreLeftWithSavedProgressPassTheAudit(t *testing.T) {
+	t.Parallel()
+	report := verifiedReport(t, command(t, "--json --nodes 1 --shards 4 --slots 20 --machine-slots 2 --boot 0s --duration 4s --job-length 1000h --save-every 100ms --state-bytes 50000"))
+	require.Positive(t, report["left_states"])
+	require.Zero(t, report["jobs"])
 }
 
 func TestSettingsThatMakeNoSenseAreRefused(t *testing.T) {

@@ -151,6 +151,10 @@ func (t *trial) report() bench.Report {
 	if t.isWhole() {
 		maps.Copy(r, a.bill(t.ends, t.Steps, t.Duration))
 		r["phases"], r["least_s"] = a.phases(t.Duration), round(a.leastTime(t.Duration).Seconds())
+		if r["complete"] == true {
+			last := t.ends[t.Steps-1]
+			r["empty_s"], r["last_result_s"] = round(last.EmptyAt.Seconds()), round(last.DoneAt.Seconds())
+		}
 		r["lost_s_per_slot"], r["parked_jobs"] = round((r["paid_s"].(float64)-r["useful_s"].(float64))/float64(t.Slots)), t.parked
 		if maps.Copy(r, t.reported); t.reported != nil {
 			r["reported_gap_points"] = round(r["reported_lost_percent"].(float64) - r["lost_percent"].(float64))
@@ -158,6 +162,7 @@ func (t *trial) report() bench.Report {
 	}
 	if t.saves() {
 		r["saves"], r["resumed_runs"], r["failed_restores"] = a.saves, a.resumes, t.failedRestores
+		r["left_states"] = t.leftStates.Load()
 	}
 	if t.servers != nil {
 		r["largest_node_mib"] = t.servers.mostMemory >> 20
