@@ -10,7 +10,7 @@ import gzip
 import json
 import re
 import subprocess
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from itertools import pairwise
@@ -27,6 +27,8 @@ ACTIVITIES = {
     "scheduling": r"runtime\.(schedule|mcall|sysmon)$",
 }
 Report = dict[str, Any]
+# Rise says how much each counter rose, which is 0 for an unknown one.
+Rise = defaultdict[str, float]
 
 
 class Computer:
@@ -41,14 +43,14 @@ class Computer:
         self.is_node = any("ready" in sample for sample in self.samples)
         self.is_owner = (folder / "report.json").exists()
 
-    def rise(self, start: float, end: float) -> Counter[str]:
+    def rise(self, start: float, end: float) -> Rise:
         """Returns how much each counter rose. A counter that was reset adds nothing."""
-        total: Counter[str] = Counter()
+        total: Rise = defaultdict(float)
         samples = [s for s in self.samples if "is_away" not in s]
         for a, b in pairwise(samples):
             share = (min(b["at"], end) - max(a["at"], start)) / (b["at"] - a["at"])
             for key in b if share > 0 else ():
-                total[key.split()[0]] += share * max(b[key] - a.get(key, 0), 0)  # type: ignore[assignment]
+                total[key.split()[0]] += share * max(b[key] - a.get(key, 0), 0)
         return total
 
     def most(self, key: str, start: float, end: float) -> float:
@@ -70,12 +72,16 @@ def ratio(part: float, whole: float, scale: float = 1) -> float:
     return scale * part / whole if whole else 0.0
 
 
-def total_of(rises: list[Counter[str]]) -> Counter[str]:
-    return sum(rises, Counter())
+def total_of(rises: list[Rise]) -> Rise:
+    total: Rise = defaultdict(float)
+    for rise in rises:
+        for key, value in rise.items():
+            total[key] += value
+    return total
 
 
 def processors(computers: list[Computer], start: float, end: float) -> list[float]:
-    """Returns the percentages of their processors' time in the program, in all else, stolen, awaiting a disk and idle."""
+    """Returns percentages: in the program, in all else, stolen, awaiting a disk, and idle."""
     r = total_of([c.rise(start, end) for c in computers])
     whole = sum(seconds for key, seconds in r.items() if key.startswith("cpu_"))
     parts = [r["program_cpu"], r["cpu_steal"], r["cpu_iowait"], r["cpu_idle"]]
@@ -84,13 +90,21 @@ def processors(computers: list[Computer], start: float, end: float) -> list[floa
 
 
 def activities(nodes: list[Computer], start: float, end: float) -> list[float]:
-    """Returns the percentages of the nodes' profiles that lie mostly in this time, or else cover its middle."""
+    """Returns percentages of the profiles that lie mostly in this time, or cover its middle."""
     half = PROFILE_SECONDS / 2
     middle, reach = (start + end) / 2, max((end - start) / 2, half)
     paths = [p for n in nodes for at, p in n.profiles.items() if abs(at + half - middle) <= reach]
     spent = dict.fromkeys(["computing", *ACTIVITIES], 0.0)
     if paths:
-        command = ["go", "tool", "pprof", "-traces", "-unit=ms", "-symbolize=none", *paths]
+        command = [
+            "go",
+            "tool",
+            "pprof",
+            "-traces",
+            "-unit=ms",
+            "-symbolize=none",
+            *map(str, paths),
+        ]
         text = subprocess.run(command, capture_output=True, text=True, check=True).stdout
         for trace in re.split(r"-+\+-+\n", text)[1:]:
             if found := re.search(r"([\d.]+)ms +(.*)", trace, re.S):
@@ -115,17 +129,22 @@ def servers(nodes: list[Computer], start: float, end: float) -> list[float]:
     ]
 
 
-SERVERS = "Server cores | Busiest loop, % | Most stalled on disk, % | Disks, MB/s | To peers, MB/s | Syncs/s | Commands/s | Largest node, MiB"
+SERVERS = (
+    "Server cores | Busiest loop, % | Most stalled on disk, % | Disks, MB/s | To peers, MB/s | "
+    "Syncs/s | Commands/s | Largest node, MiB"
+)
 
 
 def requests(nodes: list[Computer], start: float, end: float) -> list[tuple[Any, ...]]:
-    """Returns each operation's rate, its mean, and the bounds of the buckets of its median and p99."""
+    """Returns each operation's rate and mean, and the buckets of its median and p99."""
     r, rows = total_of([n.rise(start, end) for n in nodes]), []
-    for key, count in r.most_common():
-        if found := re.fullmatch(r'request_duration_seconds_count\{op="(\w+)"\}', key):
+    for key, count in sorted(r.items(), key=lambda item: -item[1]):
+        if count and (found := re.fullmatch(r'request_duration_seconds_count\{op="(\w+)"\}', key)):
             prefix = f'request_duration_seconds_bucket{{op="{found[1]}",le="'
             buckets = {float(k[len(prefix) : -2]): n for k, n in r.items() if k.startswith(prefix)}
-            bounds = [1000 * min(b for b, n in buckets.items() if n >= q * count) for q in (0.5, 0.99)]
+            bounds = [
+                1000 * min(b for b, n in buckets.items() if n >= q * count) for q in (0.5, 0.99)
+            ]
             mean = ratio(r[key.replace("_count", "_sum")], count, 1000)
             rows.append((found[1], count / (end - start), mean, *bounds))
     return rows
@@ -134,17 +153,29 @@ def requests(nodes: list[Computer], start: float, end: float) -> list[tuple[Any,
 def print_phases(report: Report, nodes: list[Computer], sites: list[Computer]) -> None:
     phases = report["phases"]
     table(
-        "Phase | Half, s | 90%, s | Last, s | Long tail, s | Slots: computing, % | Saving | Connecting | Awaiting a first job | Awaiting the next | With none to come",
+        "Phase | Half, s | 90%, s | Last, s | Long tail, s | Slots: computing, % | Saving | "
+        "Connecting | Awaiting a first job | Awaiting the next | With none to come",
         (
-            [p["phase"], *(float(x) for x in (p["half_s"], p["p90_s"], p["last_s"], p["last_s"] - p["p90_s"]))]
+            [
+                p["phase"],
+                *(
+                    float(x)
+                    for x in (p["half_s"], p["p90_s"], p["last_s"], p["last_s"] - p["p90_s"])
+                ),
+            ]
             + [float(p[f"{share}_percent"]) for share in SHARES]
             for p in phases
         ),
     )
     spans = [(p["phase"], p["from_s"], p["to_s"]) for p in phases if p["to_s"] > p["from_s"]]
     table(
-        "Phase | Servers: in the program, % | Kernel and others | Stolen | Awaiting a disk | Idle | Of the program: computing, % | Garbage | Disk | Sending | Scheduling | Sites idle, %",
-        ([name, *processors(nodes, *s), *activities(nodes, *s), processors(sites, *s)[-1]] for name, *s in spans),
+        "Phase | Servers: in the program, % | Kernel and others | Stolen | Awaiting a disk | "
+        "Idle | Of the program: computing, % | Garbage | Disk | Sending | Scheduling | "
+        "Sites idle, %",
+        (
+            [name, *processors(nodes, *s), *activities(nodes, *s), processors(sites, *s)[-1]]
+            for name, *s in spans
+        ),
     )
     table(f"Phase | {SERVERS}", ([name, *servers(nodes, *span)] for name, *span in spans))
     table(
@@ -153,17 +184,40 @@ def print_phases(report: Report, nodes: list[Computer], sites: list[Computer]) -
     )
     print()
     for p in phases:
-        print(f"- Last in {p['phase']}: {p['last']}. The last 1%: {p['last_percent']}. All: {p['all']}.")
+        print(f"- Last in {p['phase']}: {p['last']}.")
+        print(f"  The last 1%: {p['last_percent']}. All: {p['all']}.")
 
 
 def print_timeline(report: Report, nodes: list[Computer], sites: list[Computer]) -> None:
     rows = []
     starts = [line["from_s"] for line in report["timeline"]]
     for line, span in zip(report["timeline"], pairwise([*starts, starts[-1] + 1]), strict=True):
-        common = ", ".join(f"{op} {rate:.0f} ({mean:.0f} ms)" for op, rate, mean, *_ in requests(nodes, *span)[:3])
-        least_idle = [min(processors([c], *span)[-1] for c in group if c.rise(*span)) for group in (nodes, sites) if any(c.rise(*span) for c in group)]
-        rows.append([line["from_s"], line["paid_slots"], line["jobs_per_s"], float(line["idle_percent"]), float(line["overrun_percent"]), line["max_wait_ms"], *servers(nodes, *span), *least_idle, common])
-    table(f"From, s | Slots | Jobs/s | Idle, % | Overrun, % | Longest wait, ms | {SERVERS} | Least idle server, % | Least idle site, % | Requests a second", rows)
+        common = ", ".join(
+            f"{op} {rate:.0f} ({mean:.0f} ms)" for op, rate, mean, *_ in requests(nodes, *span)[:3]
+        )
+        least_idle = [
+            min(processors([c], *span)[-1] for c in group if c.rise(*span))
+            for group in (nodes, sites)
+            if any(c.rise(*span) for c in group)
+        ]
+        rows.append(
+            [
+                line["from_s"],
+                line["paid_slots"],
+                line["jobs_per_s"],
+                float(line["idle_percent"]),
+                float(line["overrun_percent"]),
+                line["max_wait_ms"],
+                *servers(nodes, *span),
+                *least_idle,
+                common,
+            ]
+        )
+    table(
+        f"From, s | Slots | Jobs/s | Idle, % | Overrun, % | Longest wait, ms | {SERVERS} | "
+        "Least idle server, % | Least idle site, % | Requests a second",
+        rows,
+    )
 
 
 def main() -> None:
@@ -171,13 +225,18 @@ def main() -> None:
     parser.add_argument("folder", type=Path)
     folder = parser.parse_args().folder
     report = json.loads(next(folder.glob("*/report.json")).read_text())
-    computers = [Computer(f, report["start_unix_s"]) for f in sorted(folder.iterdir()) if f.is_dir()]
+    computers = [
+        Computer(f, report["start_unix_s"]) for f in sorted(folder.iterdir()) if f.is_dir()
+    ]
     nodes = [c for c in computers if c.is_node]
     sites = [c for c in computers if not c.is_node and not c.is_owner] or computers
     table("Figure | Value", ([k, v] for k, v in report.items() if not isinstance(v, list)))
     table(
         "Wait of a worker | Count | Median, ms | p90 | p99 | Longest",
-        ([w["wait"], w["count"], *(float(w[f"{k}_ms"]) for k in ("p50", "p90", "p99", "max"))] for w in report["waits"] or ()),
+        (
+            [w["wait"], w["count"], *(float(w[f"{k}_ms"]) for k in ("p50", "p90", "p99", "max"))]
+            for w in report["waits"] or ()
+        ),
     )
     if report.get("phases"):
         print_phases(report, nodes, sites)

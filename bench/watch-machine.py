@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Records each second what a Linux computer and its node do, until it is stopped. time-table.py reads the record."""
+"""Records for time-table.py what a Linux computer and its node do, until it is stopped."""
 
 import argparse
 import gzip
@@ -29,9 +29,15 @@ def lines(path: str) -> list[list[str]]:
 
 def of_computer() -> Counters:
     yield "cores", os.cpu_count() or 1
-    for name, ticks in zip("user nice system idle iowait irq softirq steal".split(), lines("/proc/stat")[0][1:], strict=False):
+    for name, ticks in zip(
+        ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"],
+        lines("/proc/stat")[0][1:],
+        strict=False,
+    ):
         yield f"cpu_{name}", int(ticks) / TICKS
-    disks = [row for row in lines("/proc/diskstats") if Path("/sys/block", row[2], "device").exists()]
+    disks = [
+        row for row in lines("/proc/diskstats") if Path("/sys/block", row[2], "device").exists()
+    ]
     yield "disk_written", sum(int(row[9]) * 512 for row in disks)
     yield "disk_read", sum(int(row[5]) * 512 for row in disks)
     yield "disk_busy", sum(int(row[12]) / 1000 for row in disks)
@@ -49,7 +55,9 @@ def of_computer() -> Counters:
 def of_node(get: Callable[[str, float], bytes]) -> Counters:
     for line in get("/metrics", 2).decode().splitlines():
         name, _, value = line.rpartition(" ")
-        if line.startswith(("shardline_", "process_", "go_goroutines", "go_memstats_alloc_bytes_total")) and float(value):
+        if line.startswith(
+            ("shardline_", "process_", "go_goroutines", "go_memstats_alloc_bytes_total")
+        ) and float(value):
             yield name.removeprefix("shardline_"), float(value)
 
 
@@ -67,12 +75,20 @@ def getter(addr: str, credentials: Path | None) -> Callable[[str, float], bytes]
     scheme, headers, tls = "http", {}, None
     if credentials:
         admin = json.loads(credentials.read_text())
-        scheme, headers, tls = "https", {"Authorization": "Bearer " + admin["token"]}, ssl.create_default_context(cadata=admin["ca"])
+        scheme, headers, tls = (
+            "https",
+            {"Authorization": "Bearer " + admin["token"]},
+            ssl.create_default_context(cadata=admin["ca"]),
+        )
         tls.check_hostname = False  # The cluster's own authority signs nothing but its nodes.
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls))
+    opener = urllib.request.build_opener(
+        urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls)
+    )
 
     def get(path: str, timeout: float) -> bytes:
-        with opener.open(urllib.request.Request(f"{scheme}://{addr}{path}", headers=headers), timeout=timeout) as reply:
+        with opener.open(
+            urllib.request.Request(f"{scheme}://{addr}{path}", headers=headers), timeout=timeout
+        ) as reply:
             return bytes(reply.read())
 
     return get
@@ -81,7 +97,10 @@ def getter(addr: str, credentials: Path | None) -> Callable[[str, float], bytes]
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path, help="where to write, one for each computer")
-    parser.add_argument("--node", help="host:port of this computer's node, whose metrics and CPU profiles are then kept too")
+    parser.add_argument(
+        "--node",
+        help="host:port of this computer's node, whose metrics and CPU profiles are then kept too",
+    )
     parser.add_argument("--credentials", type=Path, help="the cluster's admin.json")
     args = parser.parse_args()
     args.folder.mkdir(parents=True, exist_ok=True)

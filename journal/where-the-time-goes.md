@@ -9,3 +9,71 @@
 3. What do a restart of every server, and five replicas instead of three, cost a full fleet?
 4. What do the bundles and the simulations lose at their full size?
 5. What breaks first with more slots, smaller servers, uneven jobs, larger waves, a power loss, or distant zones?
+
+## The method
+
+All runs used virtual machines of eight AMD EPYC cores and 32 GiB, joined by tunnels with round trips of 2 ms or more, with TLS and default settings. The tunnels use the machines' own cores.
+**The host stole 4 to 35% of a server's time, and up to 58% of a load computer's,** so real hardware would do better, and single runs differ. Every figure is of one run. [The benchmark's README](../bench/README.md#where-the-time-goes) has the commands and defines the phases.
+
+## The table
+
+This is b61b6347 on six servers, with four computers for the fleet and one for the owner. A server was killed for good at 120 s. The audit passed, with 15,075,075 jobs counted once.
+
+```sh
+shardline bench fleet --slots 1000000 --work 150s --stock 20000000 --duration 420s --longest-job 60s --collectors 8 --interval 5s \
+  --slow 0.5 --hung 0.5 --second-copies --preempt 30 --waves 3 --waves-from 30s --waves-to 110s --grace 20s
+```
+
+**It took 275 s, against a limit of 157 s, and each slot lost 118 s, of which 109 s came after the bag was empty.** The limit is when the healthy machines had been on for as long as all jobs need.
+A scheduler that does not know the jobs' lengths may start one of 60 s last, so it can promise only 217 s. The servers' hardware is not the limit: the steady work took 12 of their 48 cores, 150 MB/s of six disks, and 95 MB/s between them.
+
+Times are in seconds from the first boot, which is spread over 10 s. Shares are in percent, and cover the time from the 90% of the phase before to the phase's own.
+
+| | Connect | First jobs | Steady | End | Exit |
+|---|--:|--:|--:|--:|--:|
+| Half of the machines had finished | 5.1 | 5.4 | 155 | 195 | 273.8 |
+| 90% had | 9.7 | 10.6 | 158 | 208 | 274.3 |
+| The last had | 16.2 | 18.2 | 187 | 272 | 274.5 |
+| **The long tail** | 6.5 | 7.6 | 29 | **65** | 0.2 |
+| **Slots:** computing | 88.7 | 86.7 | 97.3 | 11.1 | 0 |
+| Connecting | 4.3 | 6.2 | 0.1 | 0 | 0 |
+| Waiting for a first job | 6.7 | 6.1 | 0.2 | 0 | 0 |
+| Waiting for the next | 0.3 | 1.0 | 0.7 | 1.3 | 0 |
+| Waiting for others, with no job to come | 0 | 0 | 1.8 | **87.6** | **100** |
+| **Servers' processors:** computing | 12.9 | 16.6 | 16.5 | 11.4 | 3.3 |
+| Collecting garbage, and scheduling | 3.1 | 3.8 | 3.7 | 2.7 | 1.0 |
+| Sending, TLS included | 6.0 | 6.0 | 4.9 | 3.6 | 1.6 |
+| Writing and reading files | 2.1 | 1.7 | 1.2 | 1.7 | 0.3 |
+| The tunnels and the rest of the kernel | 12.0 | 14.9 | 13.3 | 10.8 | 6.7 |
+| Stolen by the host | 20.4 | 14.0 | 12.6 | 16.2 | 6.2 |
+| Waiting for a disk | 2.3 | 1.9 | 2.5 | 2.7 | 0.3 |
+| Idle | 41.2 | 41.1 | 45.5 | 50.9 | 80.6 |
+| **The busiest server's main loop** was busy | 88 | 98 | **95** | 71 | 34 |
+| Settles a second | 10,700 | 23,700 | 35,900 | 20,900 | 24 |
+| Their mean time at a node, ms | 74 | 72 | 106 | 129 | 11 |
+
+The program's share comes from the kernel's counts, and is divided by its CPU profiles. Simulated jobs only sleep, and a slot does not wait for its own sending or for a disk.
+
+| What a worker waits for | Count | Median, ms | Slowest 1%, ms | Longest, ms |
+|---|--:|--:|--:|--:|
+| Its connection | 20,972 | 87 | 3,932 | 7,340 |
+| A slot's first job, once connected | 1,309,504 | 232 | 3,604 | 10,158 |
+| A slot's next job | 13,976,574 | 0.03 | 2,056 | 59,245 |
+| A finish to be confirmed, which holds up no slot | 15,073,347 | 324 | 2,245 | 8,847 |
+
+The waits for a next job include those for a second copy, long after the bag was empty.
+
+| Phase | Why the last were last |
+|---|---|
+| Connect, first jobs | They booted last, at 9 s on average, and then waited up to 7 s while the servers' loops and their own computers were full. Handshakes were 15% of the servers' time in another run of this boot. |
+| Steady | They are small machines whose every slot got a second copy or had a long job. That costs nothing. |
+| End | **A fault.** Sick machines are 1% of all, and 15% of the last 1%. The very last was slow, and had held a job of 59 s since second 101. Only 24 jobs were left at second 220, and they held a million slots for 52 s more. |
+| Exit | They waited for that job. All had left 2.1 s after its result. |
+
+### What it says
+
+1. **The end is 92% of the loss, and most of it is waiting for others.** Half of the machines had nothing left to do at 195 s, and 90% at 208 s, but all stayed until 274 s. Had each left with its own last job, a slot would have lost some 75 s less. The last 52 s fit a copy that itself landed on a sick machine, and was [replaced only after one and a half late ages](second-copies.md#the-rules). With 10,000 copies and 1% of the machines sick, that happens in every run.
+2. **The servers' limit is their one main loop, and not their cores.** At 100,000 jobs a second the loops were 71 to 94% busy while 45% of the processors idled. Calm work lost 0.01%, but nothing is left for a burst. A settle carries only 3.6 jobs.
+3. **The last 25 s of the bag are the servers' hardest.** Once fewer jobs wait than are claimed, settles rise from 28,000 to 86,000 a second, and claims from 12 to 9,700, for the same number of jobs. As the bag empties, a settle takes 541 ms, thousands of calls are held back, and the collectors' takes fall to a third. The results of 700,000 jobs were collected only after second 205. In another run, the busiest node spent 19% of its time ordering reservations (`match.offersAhead`).
+
+The boot, the preemptions and the killed server cost about 6 s a slot together, and sick machines 3 s. If the other 57 minutes of an hour lost nothing, 118 s would still be 3.2%, so **the mark of 2% is missed.**
