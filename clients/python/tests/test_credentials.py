@@ -107,6 +107,74 @@ def test_wrong_credentials_are_refused_with_the_cause(secured):
         shardline.connect(address, timeout=1)
 
 
+@pytest.fixture
+def rotating(secured, program, tmp_path):
+    """A node's address, a connection file, and a function that replaces that file's token."""
+    address, folder = secured
+    file, names = tmp_path / "worker.json", []
+
+    def manage(*args):
+        as_admin = f"--addr={address}", f"--credentials={folder}/admin.json"
+        subprocess.run([program, "token", *args, *as_admin], check=True)
+
+    def rotate():
+        names.append(f"{tmp_path.name}-{len(names)}")
+        manage("create", names[-1], f"--out={tmp_path}/new.json")
+        (tmp_path / "new.json").replace(file)
+        if len(names) > 1:
+            manage("revoke", names[-2])
+
+    rotate()
+    return address, file, rotate
+
+
+def test_every_request_runs_once_while_tokens_rotate(rotating):
+    address, file, rotate = rotating
+    passed, is_over = [0] * 8, False
+
+    def pass_items(pair):
+        while not is_over:
+            space.out(f"item{pair}", passed[pair])
+            assert space.take(f"item{pair}", int)[1] == passed[pair]
+            passed[pair] += 1
+        assert space.try_take(f"item{pair}", int) is None
+
+    with shardline.connect(address, credentials=file) as space, ThreadPoolExecutor(9) as pool:
+        blocked = pool.submit(space.take, "last")
+        loops = [pool.submit(pass_items, pair) for pair in range(8)]
+        try:
+            for _ in range(3):
+                rotate()
+                goal = sum(passed) + 200
+                eventually(lambda goal=goal: sum(passed) > goal or any(f.done() for f in loops))
+        finally:
+            is_over = True
+            space.out("last")
+        assert [each.result() for each in (blocked, *loops)] == [("last",), *[None] * 8]
+
+
+def test_a_worker_and_its_children_outlive_their_token(rotating):
+    address, file, rotate = rotating
+
+    def relay(job):
+        job.put(b"before")
+        with shardline.connect(address, credentials=file) as own:
+            own.out("begun", job.tuple[1])
+            job.out("relayed", own.take("baton", int)[1])
+        job.put(b"after")
+
+    with shardline.connect(address, credentials=file) as space, ThreadPoolExecutor() as pool:
+        space.out_many([("leg", 1), ("leg", 2)])
+        worker = pool.submit(space.work, relay, "leg", int, until_done=True)
+        for leg in 1, 2:
+            space.take("begun", int, timeout=120)
+            rotate()
+            space.out("baton", leg)
+        worker.result()
+        assert sorted(space.scan("relayed", int)) == [("relayed", 1), ("relayed", 2)]
+        assert space.try_take("begun", int) is None
+
+
 def test_a_revoked_token_stops_working_in_the_library_and_over_http(secured, program, tmp_path):
     address, folder = secured
     file = tmp_path / "reader.json"

@@ -45,6 +45,8 @@ type call struct {
 	cause error
 	// refusals counts the full shards that an out has passed over.
 	refusals uint8
+	// wasRevoked is set if a node has ended the request for the sake of a token that is now replaced.
+	wasRevoked bool
 }
 
 // Do is Call with the reply behind a pointer, which is nil after an error.
@@ -241,7 +243,7 @@ func (s *Session) startIn(c *call, request *wire.Request, orphan bool) *call {
 	c.request = *request
 	c.request.Slot, c.request.Seq = c.slot, c.seq
 	c.busy, c.sent, c.orphan, c.cause = true, false, orphan, nil
-	c.delivers, c.undelivered, c.haulSpace, c.refusals = false, false, 0, 0
+	c.delivers, c.undelivered, c.haulSpace, c.refusals, c.wasRevoked = false, false, 0, 0, false
 	s.outstanding++
 	s.serials++
 	c.serial = s.serials

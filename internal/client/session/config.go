@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/shardline/shardline/internal/client/gate"
@@ -47,6 +48,8 @@ type Config struct {
 	NoEnvironment bool
 	// addrsFile is the connection file that Addrs came from, if they did.
 	addrsFile string
+	// tokenFile is the connection file that Token came from, if it did, and authority is that file's CA.
+	tokenFile, authority string
 	// spareAddrs are tried after Addrs.
 	spareAddrs []string
 	// trustsLocalUsers is from trustVariable.
@@ -69,6 +72,12 @@ func (c Config) Resolve(credentials string) (Config, error) {
 		}
 		if file, err = connfile.Read(path); err != nil {
 			return c, err
+		}
+		if c.Token == "" && c.getenv("SHARDLINE_TOKEN") == "" {
+			c.tokenFile, c.authority = path, file.CA
+			if folder, err := os.Getwd(); err == nil && !filepath.IsAbs(path) { // The program may change its folder.
+				c.tokenFile = folder + "/" + path
+			}
 		}
 	}
 	for _, addrs := range [][]string{SplitAddrs(c.getenv("SHARDLINE_ADDR")), file.Addrs, {DefaultAddr}} {

@@ -75,6 +75,9 @@ func (s *Session) connect(ctx context.Context) (*connection, error) {
 				last = err
 			}
 		}
+		if tokenRefused && s.rereadToken() {
+			continue
+		}
 		if refusals == nodes || tokenRefused {
 			hopeless++
 		}
@@ -191,6 +194,9 @@ func (s *Session) adopt(conn *connection, welcome *wire.Welcome, mayRedirect boo
 	if s.bound && welcome.Cluster != s.cluster {
 		return errcode.New(errcode.Invalid, "the node belongs to cluster %x, but this client began with cluster %x", welcome.Cluster, s.cluster)
 	}
+	if err := s.keepIdentity(conn, welcome); err != nil {
+		return err
+	}
 	if welcome.Redirect && mayRedirect {
 		s.prefer(welcome.Addrs)
 		return errRedirected
@@ -205,7 +211,7 @@ func (s *Session) adopt(conn *connection, welcome *wire.Welcome, mayRedirect boo
 	if !s.config.FixedAddrs {
 		s.learn(welcome.Addrs)
 	}
-	conn.adoptedAt = at
+	conn.adoptedAt, s.firstToken = at, cmp.Or(s.firstToken, conn.token)
 	s.noteAlive()
 	conn.pingEvery, conn.due = pingAfter, at+blockedPingEvery
 	conn.timer.Ring = func() { s.watch(conn) }

@@ -36,6 +36,9 @@ type connection struct {
 	// queued holds frames that are not yet written, or is nil.
 	queued  *[]byte
 	writing bool
+	// token is the hello's. Only the reader uses hasReread, which is set once the node has refused that token.
+	token     string
+	hasReread bool
 	// adoptedAt is when the session began to use the connection.
 	adoptedAt time.Duration
 	// heardAt is when the node last sent anything.

@@ -37,7 +37,7 @@ func (s *Session) hello() wire.Hello {
 		hello.Host, hello.Process, hello.Resends, hello.Receipts, hello.Pauses = machineName(), uint32(os.Getpid()), true, true, true
 	}
 	if s.config.TLS != nil || s.config.InProcess {
-		hello.Token = s.config.Token
+		hello.Token, hello.FirstToken = s.tokens()
 	}
 	return hello
 }
@@ -55,7 +55,7 @@ func (s *Session) open(ctx context.Context, addr string, hello *wire.Hello, wait
 		return nil, nil, err
 	}
 	raw = tcpio.Wrap(raw)
-	conn := &connection{addr: addr, raw: raw, socket: raw}
+	conn := &connection{addr: addr, raw: raw, socket: raw, token: hello.Token}
 	conn.reader = bufio.NewReaderSize(conn, readBufferBytes)
 	if s.config.TLS != nil {
 		if conn.socket, err = secure(attempt, raw, addr, s.config.TLS); err != nil {

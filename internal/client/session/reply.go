@@ -26,6 +26,10 @@ func (s *Session) readReplies(conn *connection) error {
 		if err := wire.Decode(body, &reply); err != nil {
 			return err
 		}
+		if reply.Code == string(errcode.Unauthorized) && !conn.hasReread {
+			conn.hasReread = true
+			s.rereadToken()
+		}
 		s.mu.Lock()
 		if s.conn == conn {
 			s.receiving = true
@@ -81,6 +85,7 @@ func (s *Session) receive(reply *wire.Reply) {
 	}
 	switch c := s.slots[reply.Slot]; {
 	case !c.busy || c.seq != reply.Seq:
+	case reply.Final() && s.outlivesItsToken(c, reply):
 	case reply.Final():
 		s.bound = true
 		s.noteServed()

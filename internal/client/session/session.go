@@ -69,6 +69,8 @@ type Session struct {
 	recoveries admin.Recoveries
 	// knownAs is the last Welcome.Client.
 	knownAs uint64
+	// newToken, unless it is empty, has replaced the config's. firstToken is the one that knownAs comes from.
+	newToken, firstToken string
 	// bound is set once the cluster has answered a request or may have been changed by one. Until
 	// then the session may leave it, since a stray node of another cluster can serve nothing.
 	bound bool

@@ -17,6 +17,9 @@ type Hello struct {
 	// Client is random, not zero, and kept across reconnections.
 	Client uint64 `msg:"client"`
 	Token  string `msg:"token,omitempty"`
+	// FirstToken is the one that the client began with, if Token has replaced it. It allows nothing, and only keeps
+	// Welcome.Client the same. Nodes before release 0.6 ignore it.
+	FirstToken string `msg:"first_token,omitempty"`
 	// Claims are the claims that the client still holds, so that they stay alive.
 	Claims []ClaimID `msg:"claims,omitempty,limit=1048576"`
 	// Number is higher than that of every connection which the client has made, and it has left all those. It may be absent.

@@ -291,3 +291,20 @@ func TestFirstTokensKeepTheirAgeThroughAnOlderProgramsRenewal(t *testing.T) {
 		require.Equal(t, isValid, err == nil, "%v", err)
 	}
 }
+
+func TestOnlyATokenThatWasValidShowsWhoAClientIs(t *testing.T) {
+	_, node := newFolder(t)
+	present := &Grant{Name: "new"}
+	token, record, err := NewToken(Grant{Name: "old", Role: Admin})
+	require.NoError(t, err)
+	catalog := settings{}
+	require.Same(t, present, node.KnownAs(present, token, catalog))
+	catalog.put(record)
+	catalog.put(Record{Grant: Grant{Name: "old"}}.Replacing([]Record{record}))
+	require.Equal(t, &Grant{Name: "old"}, node.KnownAs(present, token, catalog))
+	for _, wrong := range []string{"old", "old.", "old.GUESS", "worker.GUESS", "old." + record.Hash} {
+		require.Same(t, present, node.KnownAs(present, wrong, catalog), wrong)
+	}
+	_, err = node.Authenticate(token, catalog)
+	require.ErrorContains(t, err, "revoked")
+}

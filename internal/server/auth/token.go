@@ -46,6 +46,8 @@ type Record struct {
 	// HidesUntil also ends the first tokens of its name that were made by then, in Unix
 	// nanoseconds. A record with neither this nor Hides ends them all. See dating.go.
 	HidesUntil int64 `json:"hides_until,omitempty"`
+	// Former are the hashes of the latest tokens that had this name before, oldest first. See KnownAs.
+	Former []string `json:"former,omitempty"`
 	// made is when a first token's credentials were made, or zero if a release before 0.3 made them.
 	made int64
 	// First is set only in a list of tokens, on those that come from the nodes' credentials.
@@ -58,6 +60,9 @@ func (r Record) hides(first Record) bool {
 
 func (r Record) hidesAll() bool { return len(r.Hides) == 0 && r.HidesUntil == 0 }
 
+// formerTokens bounds Record.Former.
+const formerTokens = 16
+
 // Replacing returns r as the successor of all the listed records that have its name.
 func (r Record) Replacing(listed []Record) Record {
 	for _, old := range listed {
@@ -67,6 +72,11 @@ func (r Record) Replacing(listed []Record) Record {
 			r.Hides = append(r.Hides, old.Hash)
 		default:
 			r.Hides, r.HidesUntil = append(r.Hides, old.Hides...), old.HidesUntil
+			r.Former = slices.Clone(old.Former)
+			if !old.Revoked() {
+				r.Former = append(r.Former, old.Hash)
+			}
+			r.Former = r.Former[max(len(r.Former)-formerTokens, 0):]
 		}
 	}
 	return r
@@ -166,6 +176,26 @@ func (n *Node) validFirstTokens(logged []Record) (valid []Record) {
 // Equal reports whether two grants allow the same to the same name.
 func (g *Grant) Equal(other *Grant) bool {
 	return g.Name == other.Name && g.Role == other.Role && slices.Equal(g.Spaces, other.Spaces)
+}
+
+// KnownAs returns the grant whose ClientID a client has, if it holds g now and began with firstToken. Its repeated
+// requests are recognised only under that ID. So a token that was ever valid still shows whose ID it is, though it allows nothing.
+func (n *Node) KnownAs(g *Grant, firstToken string, catalog Catalog) *Grant {
+	if firstToken == "" {
+		return g
+	}
+	name, _, _ := strings.Cut(firstToken, ".")
+	value, _ := catalog.Setting(admin.TokenPrefix + name)
+	record := parseRecord(name, value)
+	hashes := slices.Concat([]string{record.Hash}, record.Former, record.Hides)
+	for _, first := range n.firstTokens {
+		hashes = append(hashes, first.Hash)
+	}
+	given := []byte(hash(firstToken))
+	if slices.ContainsFunc(hashes, func(known string) bool { return subtle.ConstantTimeCompare([]byte(known), given) == 1 }) {
+		return &Grant{Name: name}
+	}
+	return g
 }
 
 // ClientID maps the ID that a client chose into this token's own range. A client

@@ -24,6 +24,7 @@ from .._requests.fields import decode_pattern, encode_pattern
 from .._requests.ranges import Range
 from .._transport import lifecycle
 from .._transport.call import millis, seconds
+from .._transport.dial import token_on_file
 from .._transport.lifecycle import Client
 from .streams import SUCCESS_LINE, Streams
 
@@ -75,6 +76,9 @@ def environment(client: Client, space: str) -> Iterator[dict[str, str]]:
     }
     if not target.ca:
         yield settings
+        return
+    if token_on_file(target):  # The program then finds the token's successors too.
+        yield settings | {"SHARDLINE_TOKEN": "", "SHARDLINE_CREDENTIALS": target.token_file}
         return
     with tempfile.NamedTemporaryFile("w", prefix="shardline-ca-") as authority:
         json.dump({"ca": target.ca}, authority)

@@ -47,6 +47,8 @@ class Call(Generic[T]):
     deadline = math.inf
     sent = False
     resent = False
+    # Whether a node has ended the request for the sake of a token that is now replaced.
+    was_revoked = False
     # The full shards that an out has passed over.
     refusals = 0
     given_up = False

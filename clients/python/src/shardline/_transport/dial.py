@@ -36,6 +36,10 @@ _CONNECT_WAIT = 2.5
 _WELCOME_WAIT = 2.0
 # Moves that are closer together than this are one search for a node that can serve.
 _SEARCH_GAP = 4.0
+_CANNOT_ROTATE = (
+    "the token has been revoked, and this node cannot let the client go on with "
+    "its connection file's new one; start the client again"
+)
 
 Addresses = str | Sequence[str] | None
 Path = str | os.PathLike[str] | None
@@ -52,6 +56,7 @@ class Target(NamedTuple):
     token: str
     ca: str  # PEM; empty for no TLS
     address_file: str = ""  # the connection file, if the addresses came from it
+    token_file: str = ""  # the connection file, if the token came from it
 
 
 def find_target(addresses: Addresses, token: str | None, credentials: Path) -> Target:
@@ -63,9 +68,21 @@ def find_target(addresses: Addresses, token: str | None, credentials: Path) -> T
     cleaned = tuple(map(str, listed))
     for address in cleaned or ("",):
         _split(address)
-    token = token or os.environ.get("SHARDLINE_TOKEN") or saved.token
+    token = token or os.environ.get("SHARDLINE_TOKEN")
+    token_file = os.path.abspath(path) if path and not token else ""
     address_file = os.path.abspath(path) if path and given is saved.addresses else ""
-    return Target(cleaned, token, saved.ca, address_file)
+    return Target(cleaned, token or saved.token, saved.ca, address_file, token_file)
+
+
+def token_on_file(target: Target) -> str:
+    """Return the token that target's connection file has now, or an empty string."""
+    if target.token_file and target.ca:
+        with contextlib.suppress(errors.Invalid):
+            saved = read_connection_file(target.token_file)
+            # With another authority, the token is another cluster's secret.
+            if saved.ca == target.ca and isinstance(saved.token, str):
+                return saved.token
+    return ""
 
 
 def find_cluster(target: Target) -> int | None:
@@ -133,6 +150,9 @@ class Dialer:
         self._checks_owner = not target.ca and os.environ.get(owner.TRUST_VARIABLE) != "1"
         # The number of the only cluster that may serve, once that is known.
         self.cluster = cluster
+        # The token of the last connection, that of the first, and what shards know the client as.
+        self._used_token = self._first_token = ""
+        self._known_as: int | None = None
         self._last = ""
         # An address that the next round of tries begins with.
         self.preferred = ""
@@ -196,6 +216,18 @@ class Dialer:
             self._target = self._target._replace(addresses=listed)
             self.learn(self.addresses)
 
+    def read_token_again(self) -> bool:
+        """Take a new token from the connection file, and say whether there was one."""
+        token = token_on_file(self._target)
+        if token in ("", self._target.token):
+            return False
+        self._target = self._target._replace(token=token)
+        return True
+
+    def replaces_token(self) -> bool:
+        """Say whether the next connection will have another token than the present one."""
+        return self._target.token != self._used_token or self.read_token_again()
+
     def for_trial(self) -> Dialer:
         """Return a dialer that another thread may use to try a node of the same cluster."""
         trial = copy.copy(self)
@@ -235,8 +267,12 @@ class Dialer:
         return connection
 
     def _greet(self, address: str, hello: wire.Message) -> tuple[socket.socket, wire.Message]:
-        if self._target.token and self._tls is not None:  # no node takes one in the clear
-            hello = {**hello, "token": self._target.token}
+        token = self._target.token
+        has_rotated = self._first_token not in ("", token)
+        if token and self._tls is not None:  # no node takes one in the clear
+            hello = {**hello, "token": token}
+            if has_rotated:
+                hello["first_token"] = self._first_token
         if not self.is_trial:
             hello = {**hello, "number": next(self._numbers)}
         sock = self._connect(address)
@@ -254,6 +290,9 @@ class Dialer:
                 welcome = wire.parse(_read(sock, size))
                 self._tls_session = getattr(sock, "session", None)
             self._accept(welcome)
+            # Repeated requests would run twice if the shards took this for another client.
+            if has_rotated and "client" in welcome and welcome["client"] != self._known_as:
+                raise errors.Unauthorized(_CANNOT_ROTATE)
         except Exception as error:
             sock.close()
             # A certificate outside its dates is an outage, which time or a renewal will end.
@@ -262,7 +301,9 @@ class Dialer:
                 message = f"{address}: {reason}; is the connection file this cluster's?"
                 raise Untrusted(message) from None
             raise
-        self._last = address
+        self._last, self._used_token = address, token
+        if "client" in welcome and not has_rotated:
+            self._first_token, self._known_as = token, welcome["client"]
         sock.setblocking(False)
         return sock, welcome
 

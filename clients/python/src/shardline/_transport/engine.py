@@ -63,6 +63,8 @@ class Engine:
         self.client_id = client_id
         self.clock = clock
         self.stream: Stream | None = None
+        # It says whether the next connection will have a new token.
+        self.replaces_token: Callable[[], bool] = lambda: False
         self.holdings = Holdings(clock, self._start_own, self._reconnect)
         self.closing = False
         self._is_stopped = False
@@ -402,6 +404,14 @@ class Engine:
 
     def _answered(self, call: Call[Any], reply: Message) -> None:
         request, code = call.request, reply.get("code")
+        if code == "unauthorized" and self.replaces_token():
+            # The node will hang up. The next connection repeats the request, and learns its fate.
+            call.was_revoked = True
+            return
+        if code == "timeout" and call.was_revoked and not (call.given_up or "cancel" in request):
+            call.was_revoked = False
+            self._start_anew(call)
+            return
         if request["op"] == wire.UNDO and code == "overloaded":
             self.clock.after(_UNDO_AGAIN_AFTER, partial(self._send_again, call))
             return

@@ -92,6 +92,7 @@ class Link:
         self._dial_wanted = threading.Semaphore(0)
         client_id = int.from_bytes(os.urandom(8), "big") or 1
         self._engine = Engine(client_id, Clock(time.monotonic(), time.time()))
+        self._engine.replaces_token = lambda: self._dialer.replaces_token()
         self._inbox: deque[Callable[[], object]] = deque()
         self._wake_reader, self._wake_writer = socket.socketpair()
         self._wake_writer.setblocking(False)
@@ -440,6 +441,9 @@ class Link:
             try:
                 connection = self._dialer.open(address, hello)
             except (OSError, errors.ShardlineError) as error:
+                if isinstance(error, errors.Unauthorized) and self._dialer.read_token_again():
+                    untried.insert(0, address)
+                    continue
                 failures.append(error)
                 self._post(partial(self._engine.disconnected, f"{address}: {error}"))
                 if isinstance(error, TimeoutError) and len(untried) > 2 and not has_scouted:
