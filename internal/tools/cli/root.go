@@ -106,7 +106,7 @@ func newRootCommand() *cobra.Command {
 		newBackupCommand(), newRestoreCommand(), newRecoverCommand())
 
 	addGroup(root, "Try and measure:", newDemoCommand(), newBenchCommand(), newDemoWorkerCommand())
-	addGroup(root, "Run a campaign:", newLoadCommand(), newWorkCommand(), newSaveCommand(), newGuardCommand(), newWaitCommand(), newExportCommand(),
+	addGroup(root, "Run a campaign:", newLoadCommand(), newWorkCommand(), newSaveCommand(), newGuardCommand(), newFollowCommand(), newWaitCommand(), newExportCommand(),
 		newStatusCommand(), newHeldCommand(), newHistoryCommand(), newParkedCommand(), newCancelCommand(), newMoveCommand(), newPauseCommand(), newUnpauseCommand(),
 		newBagCommand(), newSpaceCommand())
 	addGroup(root, "Work with tuples:", newOutCommand(), newInCommand(), newRdCommand(), newInpCommand(), newRdpCommand(), newAcknowledgeCommand(),

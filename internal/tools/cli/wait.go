@@ -25,33 +25,50 @@ The exit code is 5 if any job is parked, unless you pass --allow-parked. It is 1
 job and none comes in 30 seconds, as when its name is misspelt. It is 6 if no job comes in that time, and the
 cluster cannot tell whether there was one. With --allow-empty, neither is an error, and nothing waits for a first job.`,
 	}
-	after, awaited := addAfterFlag(cmd), new(loop.Campaign)
-	addEndingFlags(cmd, awaited)
+	ending := addWaitFlags(cmd)
 	return patternCommand(cmd, func(flags *clientFlags, pattern *tuple.Pattern) error {
-		awaited.Pattern = valuesOf(pattern.Encoded)
-		for _, stage := range append(*after, awaited.Pattern) {
-			encoded, _ := tuple.Append(nil, stage...) // it has been parsed
-			awaited.Stages = append(awaited.Stages, tuple.MustParsePattern(encoded))
-		}
 		return flags.withClient(cmd, flags.waiting, func(ctx context.Context, client *shardline.Client) error {
-			stopExplaining := flags.explainLater(cmd, pattern)
-			verdict, err := loop.NewSpace(session.Of(client)).AwaitCampaign(ctx, awaited)
-			stopExplaining()
-			report := func() error { return flags.report(cmd, map[string]uint64{"parked": verdict.Parked}, "") }
-			switch {
-			case err == nil:
-				if verdict.Parked > 0 {
-					cmd.PrintErrf("shardline: %v: %s. 'shardline parked list' shows why\n", campaign.ErrParked, verdict.ParkedStages)
-				}
-				return report()
-			case errors.Is(err, shardline.ErrParked):
-				return errors.Join(withVerdictExit(err), report())
-			case errors.Is(err, shardline.ErrNoJobs):
-				flags.explain(cmd, pattern, true)
-			}
-			return withVerdictExit(err)
+			return ending.await(ctx, cmd, flags, client, pattern)
 		})
 	})
+}
+
+// waitFlags say when a campaign is over.
+type waitFlags struct {
+	after   *[]shardline.Pattern
+	awaited loop.Campaign
+}
+
+func addWaitFlags(cmd *cobra.Command) *waitFlags {
+	w := &waitFlags{after: addAfterFlag(cmd)}
+	addEndingFlags(cmd, &w.awaited)
+	return w
+}
+
+// await reports the campaign's end, and returns an error with its exit code.
+func (w *waitFlags) await(ctx context.Context, cmd *cobra.Command, flags *clientFlags, client *shardline.Client, pattern *tuple.Pattern) error {
+	awaited := &w.awaited
+	awaited.Pattern = valuesOf(pattern.Encoded)
+	for _, stage := range append(*w.after, awaited.Pattern) {
+		encoded, _ := tuple.Append(nil, stage...) // it has been parsed
+		awaited.Stages = append(awaited.Stages, tuple.MustParsePattern(encoded))
+	}
+	stopExplaining := flags.explainLater(cmd, pattern)
+	verdict, err := loop.NewSpace(session.Of(client)).AwaitCampaign(ctx, awaited)
+	stopExplaining()
+	report := func() error { return flags.report(cmd, map[string]uint64{"parked": verdict.Parked}, "") }
+	switch {
+	case err == nil:
+		if verdict.Parked > 0 {
+			cmd.PrintErrf("shardline: %v: %s. 'shardline parked list' shows why\n", campaign.ErrParked, verdict.ParkedStages)
+		}
+		return report()
+	case errors.Is(err, shardline.ErrParked):
+		return errors.Join(withVerdictExit(err), report())
+	case errors.Is(err, shardline.ErrNoJobs):
+		flags.explain(cmd, pattern, true)
+	}
+	return withVerdictExit(err)
 }
 
 // addEndingFlags adds those that accept more ends of a campaign.
