@@ -28,8 +28,10 @@ spec:
   serviceName: shardline
   # Drain and remove the last nodes before you lower this.
   replicas: 4
-  # The nodes must start together. An update still replaces them one at a time.
+  # The nodes must start together.
   podManagementPolicy: Parallel
+  # A rolling update ignores the budget, and deletes a pod while another is down. Run roll.sh after a change.
+  updateStrategy: {type: OnDelete, rollingUpdate: null}
   selector:
     matchLabels: {app: shardline}
   template:
@@ -50,6 +52,12 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app: shardline}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app: shardline}
       containers:
         - name: shardline
           image: shardline:0.5.0
@@ -57,6 +65,10 @@ spec:
             - name: POD
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
+            # Kubernetes gives pods this label from 1.35 on. Without it, the zone is empty.
+            - name: ZONE
+              valueFrom:
+                fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
           args:
             - serve
             - --data=/data/node
@@ -66,6 +78,7 @@ spec:
             - --founder=shardline-0.shardline:7400
             - --credentials=/credentials/node.json
             - --memory=6GiB
+            - --zone=$(ZONE)
           ports:
             - {name: shardline, containerPort: 7400}
           # This passes only once the next node may be stopped. A liveness probe would only restart nodes that are busy.

@@ -7,6 +7,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer. Start it again, or replace it."
+      - alert: ShardlineNodesNotScraped
+        expr: max by (job) (shardline_members) > count by (job) (up) or absent(up{job="shardline"})
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Prometheus does not know every node, so bags are missing from the metrics. Check its http_sd_configs."
       - alert: ShardlineShardsWithoutLeader
         expr: shardline_ready == 0
         for: 1m

@@ -47,6 +47,17 @@ func serveStatus(x *exchange) error {
 	return x.reply(status, err)
 }
 
+// serveTargets lists the nodes for Prometheus' HTTP discovery. Those that are down stay, so that they raise an alert.
+func serveTargets(x *exchange) error {
+	var status admin.Status
+	err := x.admin(admin.GetStatus, nil, &status)
+	addrs := []string{}
+	for _, node := range status.Nodes {
+		addrs = append(addrs, node.Addr)
+	}
+	return x.reply([]object{{"targets": addrs}}, err)
+}
+
 func serveSpaces(x *exchange) error {
 	var spaces []admin.Space
 	err := x.admin(admin.ListSpaces, admin.SpaceQuery{Sizes: true}, &spaces)

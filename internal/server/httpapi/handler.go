@@ -78,6 +78,7 @@ func New(dial func(ctx context.Context) (net.Conn, error), authorize Authorize, 
 func endpoints() map[string]endpoint {
 	routes := map[string]endpoint{
 		"GET /v1/status":                serveStatus,
+		"GET /v1/targets":               serveTargets,
 		"GET /v1/bags":                  serveBags,
 		"GET /v1/spaces":                serveSpaces,
 		"GET /v1/spaces/{space}":        serveSpace,

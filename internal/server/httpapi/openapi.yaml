@@ -761,6 +761,17 @@ paths:
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/targets:
+    get:
+      operationId: targets
+      summary: Every node's address, for Prometheus' HTTP discovery.
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema: {type: array, items: {type: object, required: [targets], properties: {targets: {type: array, items: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/bags:
     get:
       operationId: bags
