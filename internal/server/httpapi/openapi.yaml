@@ -1096,6 +1096,7 @@ components:
         bags: {type: array, items: {$ref: "#/components/schemas/Bag"}}
         blocked: {type: array, items: {$ref: "#/components/schemas/Blocked"}}
         loads: {type: array, items: {$ref: "#/components/schemas/Load"}}
+        bills: {type: array, items: {type: object}, description: "The bill of each space that has had workers, as docs/reference/metrics.md describes it."}
         missing: {type: array, items: {type: integer}}
         cut: {type: boolean, description: "Some shard left bags out, so bags may be missing or too small."}
         reservations: {type: integer}

@@ -252,6 +252,7 @@ func exerciseSpaces(a *api) {
 	contains("DELETE", "/v1/spaces/screen"+a.spaceID("screen"), ``, `{}`)
 	a.refused("POST", "/v1/spaces/screen/count", `{`+anyJob+`}`, 404, "no_space", "screen")
 	contains("GET", "/v1/status", ``, `"leader":"`+a.addr)
+	contains("GET", "/v1/targets", ``, `[{"targets":["`+a.addr+`"]}]`)
 }
 
 func TestBadRequestsNameTheCauseAndChangeNothing(t *testing.T) {
