@@ -57,19 +57,10 @@ var loads = []load{
 		}
 		return nil
 	}},
-	{"top", writeRows, 10, 30, func(ctx context.Context, c *shardline.Client, _ int) error {
-		_, err := c.Top(ctx, rows, shardline.Ranking{Field: 2, Max: 1000})
-		return err
-	}},
-	{"ranges", writeRows, 10, 30, func(ctx context.Context, c *shardline.Client, loop int) error {
-		_, _, err := c.ScanPage(ctx, shardline.Pattern{"row", shardline.Int, rare(loop), shardline.String}, nil, 1000)
-		return err
-	}},
-	{"probes", writeRows, 10, 30, func(ctx context.Context, c *shardline.Client, loop int) error {
-		none := shardline.Where(shardline.Int).Ge(1 << 19).Lt(1<<19 + 1 + loop)
-		_, _, err := c.Rdp(ctx, shardline.Pattern{"row", shardline.Where(shardline.Int).Ge(int(time.Now().UnixNano() % 1000)), none, "absent"})
-		return err
-	}},
+	{"top", writeRows, 10, 30, checkTop},
+	{"ranges", writeRows, 10, 30, checkRange},
+	{"probes", writeRows, 10, 30, checkProbe},
+	{"lookups", writeResults, 8, 8, checkLookUp},
 	{"moves", writeRows, 4, 1, func(ctx context.Context, c *shardline.Client, loop int) error {
 		_, err := c.Move(ctx, rows, shardline.WithPriority(loop))
 		return err
@@ -86,10 +77,6 @@ var loads = []load{
 
 // scatter spreads the numbers from 0 over 20 bits, in no order.
 func scatter(i int64) int64 { return i * 2654435761 % (1 << 20) }
-
-func rare(loop int) shardline.Range {
-	return shardline.Where(shardline.Int).Ge(1000 * loop).Lt(1000*loop + 100)
-}
 
 func batchOf(first int64, fill func(b *shardline.Batch, i int64)) *shardline.Batch {
 	b := new(shardline.Batch)
@@ -108,7 +95,7 @@ func write(ctx context.Context, c *shardline.Client, count int64, fill func(*sha
 }
 
 func writeRows(ctx context.Context, c *shardline.Client) error {
-	return write(ctx, c, 1_000_000, func(b *shardline.Batch, i int64) { b.Text("row").Int(i).Int(scatter(i)).Text(padding) })
+	return write(ctx, c, *tuples, func(b *shardline.Batch, i int64) { b.Text("row").Int(i).Int(scatter(i)).Text(padding) })
 }
 
 // writeSpaces makes 40 spaces of 30,000 signatures.

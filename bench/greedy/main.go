@@ -29,6 +29,7 @@ var (
 	cpus     = flag.String("server-cpus", "", "the CPUs of the nodes, as taskset takes them")
 	port     = flag.Int("port", 0, "the first node's port, or 0 for free ones")
 	duration = flag.Duration("duration", 5*time.Second, "how long each load runs")
+	tuples   = flag.Int64("tuples", 1_000_000, "how many are searched, moved or drained, in whole batches of 10,000")
 	greedyAt = flag.String("be-greedy-at", "", "only run the greedy clients, at these addresses")
 )
 
@@ -103,7 +104,7 @@ func measure(ctx context.Context, l load) error {
 
 	electionsBefore, errBefore := localcluster.UnplannedElections(addrs)
 	var rate bytes.Buffer
-	greedy := exec.Command(os.Args[0], "-be-greedy-at", strings.Join(addrs, ","), "-duration", duration.String(), l.name)
+	greedy := exec.Command(os.Args[0], "-be-greedy-at", strings.Join(addrs, ","), "-duration", duration.String(), "-tuples", fmt.Sprint(*tuples), l.name)
 	greedy.Stdout, greedy.Stderr = &rate, os.Stderr
 	if err := greedy.Start(); err != nil {
 		return err

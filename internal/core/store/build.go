@@ -2,185 +2,302 @@ package store
 
 import (
 	"slices"
+	"sort"
 )
 
-// maxIndexCores is about as many builders as one writer of postings keeps up with.
+// Other cores build a large bag's index in rounds, and all the searches that need it wait for the same round.
+// The loop itself indexes only the last few tuples, when a search comes to them.
+
+// maxIndexCores is about as many builders as one writer of runs keeps up with.
 const leastIndexCores, maxIndexCores = 2, 16
 
-// buildIndexes starts the background work that coarse indexes need.
-func (e *Engine) buildIndexes() {
-	e.coarseIndexes = slices.DeleteFunc(e.coarseIndexes, func(c *coarseIndex) bool { return !c.current() })
+// largeIndex is an index with the contents that it had when it was listed.
+type largeIndex struct {
+	*index
+	of *contents
+}
+
+func (l largeIndex) isCurrent() bool { return l.contents == l.of }
+
+// tendIndexes starts the work off the loop that large indexes need. Only at a tick does it extend those that no search waits for.
+func (e *Engine) tendIndexes(isTick bool) {
+	var ready []*Reader
+	e.largeIndexes = slices.DeleteFunc(e.largeIndexes, func(x largeIndex) bool {
+		if !x.isCurrent() {
+			ready, x.of.waiting = append(ready, x.of.waiting...), nil
+		}
+		return !x.isCurrent()
+	})
+	e.limitIndexMemory()
 	// The first place moves round, so that a long build starves no other.
 	e.buildTurn++
-	for i := range e.coarseIndexes {
-		c := e.coarseIndexes[(e.buildTurn+i)%len(e.coarseIndexes)]
-		if !c.spilling && e.ticks >= c.retryAfter && !e.room.short() {
-			c.spill()
+	for _, isAwaited := range [...]bool{true, false} {
+		for i := range e.largeIndexes {
+			x := e.largeIndexes[(e.buildTurn+i)%len(e.largeIndexes)]
+			if isAwaited != (len(x.waiting) > 0) {
+				continue
+			}
+			x.save(false)
+			if isAwaited || isTick || x.isSearched && !x.hasCaughtUp() {
+				x.extend()
+			}
+			if isTick && x.hasCaughtUp() {
+				x.mergeOffLoop()
+			}
+			if !x.willGrow() {
+				ready, x.waiting = append(ready, x.waiting...), nil
+			}
 		}
-		c.extend()
 	}
+	resumeAll(&ready)
 }
 
-// awaitBuild makes r wait for a round of the build, if that is quicker than scanning on from seq.
-func (c *coarseIndex) awaitBuild(r *Reader, seq uint64) {
-	b := c.index.bag
-	round := c.stride * uint64(b.shard().engine.tuning.indexCores)
-	if seq >= c.covered+4*round || seq+c.stride/b.scanCost() >= b.durableEnd {
+// lag is the sealed stretch that x does not cover, in tuples of the usual size.
+func (x *index) lag() uint64 {
+	b := x.bag
+	return (max(b.sealedEnd(), x.covered) - x.covered) * b.scanCost()
+}
+
+// hasCaughtUp reports whether at most a short round is left to build.
+func (x *index) hasCaughtUp() bool { return x.lag() <= uint64(x.engine().tuning.segmentTuples) }
+
+// willGrow reports whether a round is under way, or waits only for other work to end.
+func (x *index) willGrow() bool {
+	e := x.engine()
+	if !e.hasRoomToIndex() {
+		return x.building || e.indexWrites > 0
+	}
+	return x.building || e.indexBuilds > 0 && x.lag() > e.tuning.loopTuples
+}
+
+// await makes r wait for the next round, if there is going to be one.
+func (x *index) await(r *Reader) {
+	if !x.isLarge {
 		return
 	}
-	c.extend()
-	if c.building {
-		r.pause(b.key, 0)
-		c.waiting = append(c.waiting, r)
+	if x.extend(); x.willGrow() {
+		r.pause(x.bag.key, 0)
+		x.waiting = append(x.waiting, r)
 	}
 }
 
-// extend indexes the next stretch of sealed blocks, off the loop, in as many pieces as
-// there are free cores for, unless that is under way.
-func (c *coarseIndex) extend() {
-	b := c.index.bag
-	e := b.shard().engine
+// pieceTuples is about how many tuples one core indexes in a round. No digest spares an order the reading of large ones.
+func (x *index) pieceTuples() int {
+	const largeTuples = 1 << 13
+	t := &x.engine().tuning
+	if x.fields.isOrdered() && x.bag.digested {
+		return min(t.segmentTuples, largeTuples)
+	}
+	return t.segmentTuples
+}
+
+// extend starts a round, with a piece for each free core, unless one is under way.
+func (x *index) extend() {
+	b, c, e := x.bag, x.contents, x.engine()
 	cores := e.tuning.indexCores - e.indexBuilds
-	if c.building || cores <= 0 {
+	if c.building || cores <= 0 || x.lag() <= e.tuning.loopTuples || !e.hasRoomToIndex() {
 		return
 	}
-	if c.size() > 8*4*int64(e.tuning.spillPostings) && c.covered < b.durableEnd {
-		return // wait for the disk to take what there is
-	}
-	if c.unhurried {
+	if !c.isSearched {
 		cores = 1
 	}
-	pieces := c.nextPieces(cores)
-	if len(pieces) == 0 {
-		return
+	var round []*roundPiece
+	for from := c.covered; len(round) < cores && from < b.sealedEnd(); from = round[len(round)-1].blocks.end {
+		round = append(round, x.newRoundPiece(from))
 	}
-	c.building = true
-	e.indexBuilds += len(pieces)
-	pieces[0].replaces = c.smallSegments()
-	src, running := b.source(), len(pieces)
-	for _, p := range pieces {
-		e.readOffLoop(func(v *view) error { return p.build(v, src) }, func() {
-			running--
-			if running > 0 {
+	c.building, e.indexBuilds = true, e.indexBuilds+len(round)
+	running := len(round)
+	for _, p := range round {
+		e.readOffLoop(p.build, func() {
+			e.indexBuilds--
+			if running--; running > 0 {
 				return
 			}
-			c.building = false
-			e.indexBuilds -= len(pieces)
-			if c.current() && c.addPieces(pieces) && !c.unhurried {
-				e.buildIndexes()
+			if c.building = false; x.contents == c {
+				x.endRound(round)
 			}
-			resumeAll(&c.waiting)
+			ready := c.waiting
+			c.waiting = nil
+			e.tendIndexes(false)
+			resumeAll(&ready)
 		})
 	}
 }
 
-// nextPieces shares out what is not covered yet. Saved blocks come from the disk, so that
-// their segments are true of the disk at once.
-func (c *coarseIndex) nextPieces(most int) (pieces []*piece) {
-	b := c.index.bag
-	room := b.shard().engine.tuning.segmentTuples
-	last := &piece{bound: c.index.bound, room: room, from: c.covered, limit: b.durableEnd}
-	// All but the last must get to their limits, so they have room to spare.
-	for ; len(pieces) < most-1 && last.from+c.stride < last.limit; last.from += c.stride {
-		pieces = append(pieces, &piece{bound: last.bound, room: 2 * room, from: last.from, limit: last.from + c.stride})
-	}
-	if last.from >= last.limit {
-		for _, blk := range b.blocks[b.position(last.from):] {
-			if !blk.open && blk.live > 0 {
-				last.unsaved, last.limit = append(last.unsaved, blk.packed), blk.end
-			}
-		}
-		if len(last.unsaved) == 0 {
-			return nil
-		}
-		last.capture = b.shard().captures + 1
-	}
-	last.endsAtBlock = true
-	return append(pieces, last)
+// roundPiece is a piece that is built off the loop.
+type roundPiece struct {
+	piece
+	blocks   skim
+	pageSize int
+	capture  uint64
+	built    *run
 }
 
-// addPieces takes the segments up to the first that stopped short, and reports whether one did.
-func (c *coarseIndex) addPieces(pieces []*piece) (more bool) {
-	for _, p := range pieces {
-		if p.built.end > c.covered {
-			c.segments = append(c.segments[:len(c.segments)-len(p.replaces)], p.built)
-			c.covered, c.tuples = p.built.end, c.tuples+p.tuples
+func (x *index) newRoundPiece(from uint64) *roundPiece {
+	b := x.bag
+	p := &roundPiece{piece: piece{fields: x.fields, from: from, room: 2 * x.pieceTuples(), hasher: new(hasher)}, pageSize: x.engine().tuning.pageEntries}
+	// A run that is read from the disk alone may be stored at once.
+	limit := b.durableEnd
+	if from >= limit {
+		limit, p.capture = b.sealedEnd(), b.shard().captures+1
+	}
+	p.blocks = b.newSkim(stretch{from, min(from+x.stride, limit)})
+	return p
+}
+
+func (p *roundPiece) build(v *view) error {
+	p.entries = make([]entry, 0, min(p.blocks.end-p.from, uint64(p.room/2)))
+	err := p.read(v, &p.blocks)
+	p.built = p.finish(p.blocks.from, p.pageSize)
+	p.built.capture = p.capture
+	return err
+}
+
+// endRound takes the runs up to the first hole, and sizes the next round's pieces. A search may have passed them meanwhile.
+func (x *index) endRound(round []*roundPiece) {
+	fullest := 0
+	for _, p := range round {
+		if p.from != x.covered {
+			return
 		}
-		more = !p.whole
-		if more {
-			room := uint64(c.index.bag.shard().engine.tuning.segmentTuples)
-			c.stride = min(max((p.end-p.base)/max(uint64(p.used)/room, 1), 1), 1<<(offsetBits-1))
+		x.addRun(p.built)
+		if fullest = max(fullest, p.tuples); p.built.end < p.blocks.end {
+			x.stride = max((p.built.end-p.from)/2, 1)
+			return
+		}
+	}
+	if first := round[0].built; 4*fullest < x.pieceTuples() && first.end-first.from == x.stride {
+		x.stride = min(4*x.stride, widestRun)
+	}
+}
+
+// freshTuples is how many of the newest tuples a search scans before it would rather index them.
+const freshTuples = 32
+
+// catchUpCost is the budget that indexing one tuple uses up.
+const catchUpCost = 3
+
+// catchesUpOnLoop reports whether a search should index the rest of the bag itself. One that cannot wait does so for any small bag.
+func (x *index) catchesUpOnLoop(r *Reader) bool {
+	b, e := x.bag, x.engine()
+	left := b.tail - min(max(x.covered, b.head), b.tail)
+	switch {
+	case left < min(freshTuples, e.tuning.loopTuples):
+		return false
+	case b.isSmall() && r == nil:
+		return true
+	}
+	isShort := min(left, b.live)*b.scanCost() <= e.tuning.loopTuples || x.lag() <= e.tuning.loopTuples
+	return isShort && !x.building && (!x.isLarge || e.hasRoomToIndex())
+}
+
+// catchUp indexes new tuples, a block at a time, with up to half of f's budget.
+func (x *index) catchUp(f *search) {
+	b, e, floor := x.bag, x.engine(), f.budget/2
+	p := piece{fields: x.fields, from: x.covered, hasher: &e.hasher}
+	limit := min(b.tail, x.covered+widestRun)
+	seq := min(max(x.covered, b.head), limit)
+	for seq < limit {
+		blk := f.seek(seq)
+		if blk == nil {
+			if !f.reader.Waiting() {
+				seq = limit
+			}
+			break
+		}
+		before, part := len(p.entries), stretch{seq, min(blk.end, limit)}
+		p.add(&blk.packed, blk.removed, part)
+		if seq, f.budget = part.end, f.budget-1-catchUpCost*(len(p.entries)-before); f.budget <= floor {
 			break
 		}
 	}
-	c.index.account()
-	return more
+	if seq > x.covered {
+		r := p.finish(seq, e.tuning.pageEntries)
+		r.capture = b.shard().captures + 1
+		x.addRun(r)
+		if runs := x.similarRuns(2 * int(e.tuning.loopTuples)); runs != nil {
+			x.replace(runs, x.newMerge(runs, true).result())
+		}
+	}
 }
 
-// smallSegments returns the last segments, as far as they are worth merging
-// and no write has taken them.
-func (c *coarseIndex) smallSegments() []*segment {
-	first, limit := len(c.segments), c.index.bag.shard().engine.tuning.segmentTuples/4
-	for first > 0 && !c.spilling && len(c.segments[first-1].postings) < limit && c.segments[first-1].tuples < uint64(64*limit) {
-		first--
-	}
-	c.merging = len(c.segments) - first
-	return slices.Clone(c.segments[first:])
+func (x *index) addRun(r *run) {
+	e := x.engine()
+	e.runSerial++
+	r.serial, x.runs, x.covered = e.runSerial, append(x.runs, r), r.end
+	x.account()
 }
 
-// mergeWhileSimilar sorts fresh, and merges into it those at the end of earlier
-// that are not much larger, which it returns. So a bag that grows slowly has few
-// segments, and each posting is merged only a few times.
-func mergeWhileSimilar(earlier []*segment, fresh *segment) (merged *segment, taken []*segment) {
-	first, size := len(earlier), len(fresh.postings)
-	for first > 0 && len(earlier[first-1].postings) <= 2*size && fresh.end-earlier[first-1].base < 1<<offsetBits {
-		first--
-		size += len(earlier[first].postings)
-	}
-	return mergeSegments(append(slices.Clip(earlier[first:]), fresh)), earlier[first:]
+// replace puts a run in the place of those that it was merged from.
+func (x *index) replace(old []*run, merged *run) {
+	e, first := x.engine(), slices.Index(x.runs, old[0])
+	e.runSerial++
+	merged.serial, x.runs = e.runSerial, slices.Replace(x.runs, first, first+len(old), merged)
+	x.account()
 }
 
-// mergeSegments joins consecutive segments whose offsets all fit. In each, the postings
-// of one hash must be in order.
-func mergeSegments(segments []*segment) *segment {
-	merged, size := &segment{base: segments[0].base}, 0
-	for _, s := range segments {
-		size += len(s.postings)
-	}
-	merged.postings = make([]posting, 0, size)
-	for _, s := range segments {
-		for _, p := range s.postings {
-			merged.postings = append(merged.postings, p+posting(s.base-merged.base))
-		}
-		merged.end, merged.tuples, merged.capture = s.end, merged.tuples+s.tuples, max(merged.capture, s.capture)
-	}
-	merged.postings = sortByHash(merged.postings)
-	return merged
+// place returns that of the first run that ends after seq.
+func (x *index) place(seq uint64) int {
+	return sort.Search(len(x.runs), func(i int) bool { return x.runs[i].end > seq })
 }
 
-// sortByHash is a stable radix sort. It uses up postings.
-func sortByHash(postings []posting) []posting {
-	const digitBits = 11
-	if len(postings) < 1<<digitBits/4 {
-		slices.Sort(postings)
-		return postings
+// mergeRatio is how much larger than the later runs one may be, and still be merged with them. So an
+// index has few runs, and each entry is merged only a few times.
+const mergeRatio = 4
+
+// similarRuns returns the last runs in memory that are worth merging into one of at most so many entries, or nil.
+func (x *index) similarRuns(most int) []*run {
+	for stop := len(x.runs); stop > x.stored+1; stop-- {
+		if first := x.firstSimilar(x.stored, stop-1, stop, most); first < stop-1 && !x.runs[stop-1].isBusy {
+			return slices.Clone(x.runs[first:stop])
+		}
 	}
-	spare := make([]posting, len(postings))
-	for shift := offsetBits; shift < offsetBits+32; shift += digitBits {
-		var places [1 << digitBits]int
-		for _, p := range postings {
-			places[p>>shift%(1<<digitBits)]++
-		}
-		next := 0
-		for digit, count := range places {
-			places[digit], next = next, next+count
-		}
-		for _, p := range postings {
-			place := &places[p>>shift%(1<<digitBits)]
-			spare[*place] = p
-			*place++
-		}
-		postings, spare = spare, postings
+	return nil
+}
+
+// firstSimilar widens runs[first:stop] by the earlier ones that are not much larger, at most back to floor.
+func (x *index) firstSimilar(floor, first, stop, most int) int {
+	count := 0
+	for _, r := range x.runs[first:stop] {
+		count += r.count
 	}
-	return postings
+	for ; first > floor; first-- {
+		r := x.runs[first-1]
+		if r.isBusy || r.count > mergeRatio*max(count, 1) || count+r.count > most || x.runs[stop-1].end-r.from > widestRun {
+			break
+		}
+		count += r.count
+	}
+	return first
+}
+
+func setBusy(runs []*run, isBusy bool) {
+	for _, r := range runs {
+		r.isBusy = isBusy
+	}
+}
+
+func (x *index) mergeOffLoop() {
+	c, e := x.contents, x.engine()
+	if c.merging || e.indexBuilds >= e.tuning.indexCores {
+		return
+	}
+	runs := x.similarRuns(e.tuning.runEntries)
+	if runs == nil {
+		return
+	}
+	m := x.newMerge(runs, true)
+	var merged *run
+	setBusy(runs, true)
+	c.merging, e.indexBuilds = true, e.indexBuilds+1
+	e.env.Go(func() { merged = m.result() }, func() {
+		c.merging, e.indexBuilds = false, e.indexBuilds-1
+		if e.closed || e.Err() != nil {
+			return
+		}
+		if x.contents == c {
+			x.replace(runs, merged)
+		}
+		e.tendIndexes(false)
+	})
 }

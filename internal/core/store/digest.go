@@ -64,24 +64,22 @@ func (d *digest) hash(slot int, bound uint64) (hash uint32) {
 	return hash
 }
 
-// readDigests visits, in order, the digests of the blocks that end in (from, limit], until visit
-// returns false or a stretch has none. It returns that stretch, which may be empty.
-func (src blockSource) readDigests(v *view, from, limit, bound uint64, visit func(*digest) bool) (bareFrom, bareEnd uint64, err error) {
-	if src.digests == nil {
-		return from, limit, nil
+// readDigests goes on through the skim for as long as its blocks have digests, and visit returns true.
+// The blocks from there up to bareEnd have none.
+func (s *skim) readDigests(v *view, bound uint64, visit func(*digest, stretch) bool) (bareEnd uint64, more bool, err error) {
+	bareEnd, more = s.end, true
+	if s.source.digests == nil {
+		return bareEnd, more, nil
 	}
-	var d digest
-	err = scanStretch(v, src.digests, from, limit, func(end uint64, value []byte) (more bool, err error) {
-		switch d, err = decodeDigest(end, value, bound); {
-		case err != nil:
-		case d.first > from:
-			limit = d.first
-		case visit(&d):
-			from, more = end, true
-		default:
-			from, limit = end, end
+	err = scanStretch(v, s.source.digests, s.from, s.storedEnd, func(end uint64, value []byte) (bool, error) {
+		d, err := decodeDigest(end, value, bound)
+		if err != nil || d.first > s.from {
+			bareEnd = min(d.first, s.end)
+			return false, err
 		}
-		return more, err
+		part := stretch{s.from, min(d.end, s.end)}
+		s.from, more = part.end, visit(&d, part)
+		return more && s.from < s.end, nil
 	})
-	return from, limit, err
+	return bareEnd, more, err
 }

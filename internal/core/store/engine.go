@@ -72,17 +72,20 @@ type Engine struct {
 	halvings     uint
 	restoreCache func()
 
-	indexes       []*index
-	coarseIndexes []*coarseIndex
-	extents       []*extents
-	sifts         sifts
-	undeleted     [][]byte // records of indexes whose deletion failed
-	buildTurn     int
-	hasher        hasher
-	indexBuilds   int
-	coldReads     int // blocks that the loop had to wait for
-	ticks         int
-	closed        bool
+	indexes         []*index
+	largeIndexes    []largeIndex
+	indexMemory     indexMemory // of largeIndexes
+	indexBuilds     int         // pieces and merges off the loop
+	indexWrites     int
+	buildTurn       int
+	runSerial       uint64   // the last one given out
+	undeleted       [][]byte // records of indexes whose deletion failed
+	spareCandidates []candidate
+	sifts           sifts
+	hasher          hasher
+	coldReads       int // blocks that the loop had to wait for
+	ticks           int
+	closed          bool
 }
 
 // Open opens or creates the store in o.Dir. If its files are damaged, the error
@@ -191,7 +194,6 @@ func (e *Engine) Tick() {
 	if e.ticks%upkeepTicks == 0 {
 		e.sequential.nextPeriod()
 		e.expireIndexes()
-		e.expireExtents()
 		e.retryDeletions()
 		e.freeRoom()
 		if len(e.writes) == 0 {
@@ -204,7 +206,7 @@ func (e *Engine) Tick() {
 	e.tendBallast()
 	e.watchDips()
 	e.limitWaitForRoom()
-	e.buildIndexes()
+	e.tendIndexes(true)
 	e.evict()
 }
 

@@ -96,6 +96,8 @@ type neighbours struct {
 	bag   *bag
 	limit uint64
 	spans []stretch
+	// opensRows spares the loop that work.
+	opensRows bool
 }
 
 // admits reports whether a span may join these, which may be nil.
@@ -113,7 +115,9 @@ func (n *neighbours) reading() reading {
 		for _, span := range n.spans {
 			if from := max(span.from, reached); from < min(span.end, n.limit) && err == nil {
 				err = src.read(v, from, n.limit, func(blk *block) bool {
-					found, reached = append(found, blk), blk.end
+					if found, reached = append(found, blk), blk.end; n.opensRows {
+						blk.openRows()
+					}
 					return blk.end < span.end
 				})
 			}
@@ -129,7 +133,8 @@ type Needs struct {
 	// keys are those whose values are among the readings.
 	keys map[string]bool
 	// latest are the spans of the last reading of blocks.
-	latest *neighbours
+	latest    *neighbours
+	opensRows bool
 }
 
 // Needs returns an empty collection.
@@ -175,7 +180,7 @@ func (n *Needs) Tuples(k BagKey, from, end uint64) {
 		return
 	}
 	if !n.latest.admits(b, from, limit) {
-		n.latest = &neighbours{bag: b, limit: limit}
+		n.latest = &neighbours{bag: b, limit: limit, opensRows: n.opensRows}
 		n.readings = append(n.readings, n.latest.reading())
 	}
 	n.latest.spans = append(n.latest.spans, stretch{from, end})

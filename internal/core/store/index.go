@@ -4,15 +4,28 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
-// index speeds up the patterns that give one set of a bag's fields. It only
-// ever names places where a match may be, and each is checked, so removals need
-// not touch it. It starts as a count of wasted work, and gets contents once
-// scans have cost about as much as building them would.
+// An index is sorted runs (run.go), each for one stretch of a bag. It only ever names places where a match may be, and
+// each is checked, so removals need not touch it. It starts as a count of wasted work, and is built once scans have cost
+// about as much as that would. build.go makes and merges the runs, stored_runs.go moves them to the disk, and
+// index_memory.go keeps all of a node's within one budget. candidates.go searches them, and bands.go serves top.
+
+// indexed has a bit for each field of an index. Its keys are the hash of those fields, unless bit 0 is
+// set too. Then there is one field, a number, and the keys are its ordinals.
+type indexed uint64
+
+func orderOf(field int) indexed { return 1 | 1<<field }
+
+func (i indexed) isOrdered() bool { return i&1 == 1 }
+
+func (i indexed) field() int { return bits.Len64(uint64(i)) - 1 }
+
 type index struct {
 	bag      *bag
-	bound    uint64 // the fields, without the first
+	fields   indexed
 	wasted   uint64
 	since    time.Duration // when wasted began to count
 	lastUsed time.Duration
@@ -21,49 +34,63 @@ type index struct {
 	released bool
 	charge   charge
 
-	// At most one is set.
-	exact  *exactIndex
-	coarse *coarseIndex
+	// contents is nil until the index has been earned.
+	*contents
+}
+
+// contents are the runs of [start, covered), in order and with no holes. The first `stored` are on disk.
+type contents struct {
+	start, covered uint64
+	runs           []*run
+	stored         int
+	entries        uint64
+	// isLarge says that it is among the engine's largeIndexes, and so has upkeep off the loop.
+	isLarge bool
+	// isSearched is false while it is only kept for the day that this replica leads.
+	isSearched bool
+	memory     indexMemory
+
+	stride                    uint64    // the numbers that one piece is expected to cover
+	building, merging, saving bool      // off the loop
+	waiting                   []*Reader // for more to be covered
+	written                   bool      // the disk may hold some of it
+	retryAfter                int       // the tick before which a failed write is not tried again
 }
 
 const (
 	indexOverhead = 256
-	// A bag has up to indexesPerBag indexes with contents, and as many that only count waste.
+	// A bag has up to indexesPerBag hashes and as many orders with contents, and as many again that only count waste.
 	indexesPerBag = 8
 	// tolerableMisses is the waste in one search that is not worth an index.
 	tolerableMisses = 8
 )
 
-// weight is b's size for choosing an index. Large tuples count for more, since an exact
-// index must read them all on the loop, and a coarse one only their digests off it.
+// weight is b's size, in which large tuples count for more.
 func (b *bag) weight() uint64 { return b.live * b.scanCost() }
 
-func (x *index) built() bool { return x.exact != nil || x.coarse != nil }
+// isSmall reports that a scan of all of b is quick enough for the loop.
+func (b *bag) isSmall() bool { return b.weight() <= b.shard().engine.tuning.smallBagTuples }
 
-// ready reports that a search would not have to wait for much of x to be built.
-func (x *index) ready() bool {
-	return x.exact != nil || x.coarse != nil && x.coarse.covered+x.coarse.stride >= x.bag.durableEnd
-}
+func (x *index) engine() *Engine { return x.bag.shard().engine }
 
-// standIn returns a ready index on some of these fields, the more the better, unless own is ready.
-func (b *bag) standIn(own *index, bound uint64) (best *index) {
-	if own != nil && own.ready() {
-		return nil
-	}
+func (x *index) built() bool { return x != nil && x.contents != nil }
+
+// index returns the index of these fields, or nil.
+func (b *bag) index(fields indexed) *index {
 	for _, x := range b.indexes {
-		if x.bound&^bound == 0 && x.ready() && (best == nil || bits.OnesCount64(x.bound) > bits.OnesCount64(best.bound)) {
-			best = x
+		if x.fields == fields {
+			return x
 		}
 	}
-	return best
+	return nil
 }
 
-// idlest returns nil if the bag has room for another index that is built, or for another that
+// idlest returns nil if the bag has room for another index like this one that is built, or for another that
 // is not. Otherwise it returns the one of that sort which has gone unused for longest.
-func (b *bag) idlest(built bool) (idlest *index) {
+func (b *bag) idlest(like indexed, built bool) (idlest *index) {
 	count := 0
 	for _, x := range b.indexes {
-		if x.built() == built {
+		if x.built() == built && x.fields.isOrdered() == like.isOrdered() {
 			count++
 			if idlest == nil || x.lastUsed < idlest.lastUsed {
 				idlest = x
@@ -79,22 +106,48 @@ func (b *bag) idlest(built bool) (idlest *index) {
 // dropIndex ignores nil.
 func (b *bag) dropIndex(unwanted *index) { b.dropIndexes(func(x *index) bool { return x == unwanted }) }
 
-func (b *bag) addIndex(bound uint64) *index {
-	e := b.shard().engine
-	b.dropIndex(b.idlest(false))
-	x := &index{bag: b, bound: bound, since: e.env.Now(), lastUsed: e.env.Now(), used: true}
-	b.indexes, e.indexes = append(b.indexes, x), append(e.indexes, x)
-	x.account()
+// useIndex returns the index of these fields, which it adds if need be.
+func (b *bag) useIndex(fields indexed) *index {
+	e, x := b.shard().engine, b.index(fields)
+	if x == nil {
+		b.dropIndex(b.idlest(fields, false))
+		x = &index{bag: b, fields: fields, since: e.env.Now()}
+		b.indexes, e.indexes = append(b.indexes, x), append(e.indexes, x)
+		x.account()
+	}
+	x.lastUsed, x.used = e.env.Now(), true
 	return x
 }
 
-// noteWaste weighs a search from start that had no help from x, the index of its own fields, which may be nil.
-func (b *bag) noteWaste(x *index, bound uint64, f *search, start uint64) {
-	t := &b.shard().engine.tuning
-	small, wasted := b.weight() <= t.smallBagTuples, f.missed
-	if !small {
-		// A coarse index saves only whole blocks, and none near the tail.
-		wasted = f.barren * b.scanCost()
+// begin gives x empty contents, from seq on.
+func (x *index) begin(seq uint64) {
+	x.bag.dropIndex(x.bag.idlest(x.fields, true))
+	x.contents = &contents{start: seq, covered: seq, stride: uint64(x.pieceTuples())}
+	x.noteSize()
+}
+
+// noteSize has the engine look after an index whose bag is too large to be indexed in one go.
+func (x *index) noteSize() {
+	if e := x.engine(); !x.isLarge && (x.stored > 0 || x.bag.weight() > e.tuning.loopTuples) {
+		x.isLarge, e.largeIndexes = true, append(e.largeIndexes, largeIndex{x, x.contents})
+		x.account()
+	}
+}
+
+// waste is the work that an index could have spared a search.
+type waste struct {
+	// missed counts the tuples that did not match, and barren those of them in blocks where none did.
+	missed, barren uint64
+	// sample is one of them, which shows what field is to blame.
+	sample []byte
+}
+
+// noteWaste counts the waste of a search from start towards an index that the bag lacks.
+func (b *bag) noteWaste(p *tuple.Pattern, w waste, start uint64) {
+	t, wasted := &b.shard().engine.tuning, w.missed
+	if !b.isSmall() {
+		// Most of the cost is in reading blocks, and an index spares none near the tail.
+		wasted = w.barren * b.scanCost()
 		if (b.tail-min(start, b.tail))*b.scanCost() < t.shortScan {
 			return
 		}
@@ -102,126 +155,96 @@ func (b *bag) noteWaste(x *index, bound uint64, f *search, start uint64) {
 	if wasted <= tolerableMisses {
 		return
 	}
-	if x == nil {
-		x = b.addIndex(bound)
+	if values := indexed(p.Bound &^ 1); !b.index(values).built() && values != 0 && !p.MatchesUnbounded(w.sample) {
+		// Hashing costs little more than a scan, so it need not wait for a whole one.
+		b.useIndex(values).earn(wasted, min(2*b.live, t.smallBagTuples))
+		return
 	}
-	x.lastUsed, x.used, x.wasted = b.shard().engine.env.Now(), true, x.wasted+wasted
-	switch {
-	case x.built() || x.wasted < min(2*b.live, t.smallBagTuples) || !x.earnsPlace():
-	case small:
-		b.dropIndex(b.idlest(true))
-		x.exact = &exactIndex{seqs: map[uint32][]uint64{}}
-	default:
-		b.dropIndex(b.idlest(true))
-		x.coarse = newCoarseIndex(x, b.head, b.head)
+	for _, r := range p.LaterRanges() {
+		if !b.index(orderOf(r.Field)).built() && !r.Has(tuple.OrdinalAt(w.sample, r.Field)) {
+			b.useIndex(orderOf(r.Field)).earn(wasted, 2*b.live)
+			return
+		}
 	}
 }
 
-// earnsPlace reports whether x may be built. To take the place of another, it must have wasted two whole
-// scans while that one went unused. Sets of fields that take turns then do not rebuild one another for ever.
-func (x *index) earnsPlace() bool {
-	rival := x.bag.idlest(true)
+// earn begins x once so much has been wasted. To take the place of another index, it must have wasted two
+// whole scans while that one went unused. Sets of fields that take turns then do not rebuild one another for ever.
+func (x *index) earn(wasted, enough uint64) {
+	if x.wasted += wasted; x.wasted < enough {
+		return
+	}
+	rival := x.bag.idlest(x.fields, true)
 	if rival != nil && rival.lastUsed > x.since {
 		x.wasted, x.since = 0, x.lastUsed
 	}
-	return rival == nil || x.wasted >= 2*x.bag.weight()
+	if rival == nil || x.wasted >= 2*x.bag.weight() {
+		x.begin(x.bag.head)
+		x.isSearched = true
+	}
 }
 
-func (x *index) search(f *search, visit visitor) {
-	e := x.bag.shard().engine
-	x.lastUsed, x.used = e.env.Now(), true
-	if x.outgrown() {
-		x.clear()
+// keysFor returns the keys that a pattern's matches have, unless x is of no use to it.
+func (x *index) keysFor(p *tuple.Pattern) (keys tuple.Interval, ok bool) {
+	switch field := x.fields.field(); {
+	case uint64(x.fields)&^1&^p.Bound != 0:
+		for _, r := range p.Ranges {
+			if x.fields == orderOf(r.Field) {
+				return r.Interval, true
+			}
+		}
+		return keys, false
+	case x.fields.isOrdered():
+		keys.Low = p.Fields[field].Ordinal()
+	default:
+		keys.Low = tuple.Ordinal(x.engine().hasher.ofFields(p.Fields, uint64(x.fields)))
 	}
-	switch hash := e.hasher.ofFields(f.pattern.Fields, x.bound); {
-	case x.exact != nil:
-		x.exact.catchUp(x, f)
-		x.exact.search(hash, f, visit)
-		x.account()
-	case x.coarse != nil:
-		x.coarse.unhurried = false
-		x.coarse.search(hash, f, visit)
-		x.share()
-	}
+	keys.High = keys.Low
+	return keys, true
 }
 
 // shareEvery is well within an unused index's life.
 const shareEvery = time.Minute
 
-// share tells of an index that is in use and has caught up with its bag.
-func (x *index) share() {
+// noteSearch keeps x alive, and now and then tells the other replicas of it.
+func (x *index) noteSearch() {
 	b := x.bag
-	if tell := b.shard().OnIndexUsed; tell != nil && x.lastUsed >= x.shareAt && x.ready() {
+	x.lastUsed, x.used, x.isSearched = x.engine().env.Now(), true, true
+	x.noteSize()
+	if tell := b.shard().OnIndexUsed; tell != nil && x.lastUsed >= x.shareAt && !b.isSmall() && x.hasCaughtUp() {
 		x.shareAt = x.lastUsed + shareEvery
-		tell(b.key, x.bound)
+		tell(b.key, uint64(x.fields))
 	}
 }
 
 // WantIndex keeps, or builds a piece at each tick, an index that OnIndexUsed has named on another replica.
 func (s *Shard) WantIndex(k BagKey, fields uint64) {
-	b := s.liveBag(k)
-	if b == nil || b.weight() <= s.engine.tuning.smallBagTuples {
-		return
-	}
-	x := b.index(fields)
-	if x == nil {
-		x = b.addIndex(fields)
-	}
-	if !x.built() {
-		b.dropIndex(b.idlest(true))
-	}
-	x.lastUsed = s.engine.env.Now()
-	if x.coarse == nil {
-		x.exact, x.coarse = nil, newCoarseIndex(x, b.head, b.head)
-		x.coarse.unhurried = true
-		x.account()
+	if b := s.liveBag(k); b != nil && !b.isSmall() {
+		if x := b.useIndex(indexed(fields)); !x.built() {
+			x.begin(b.head)
+		}
 	}
 }
 
-// index returns the index of these fields, or nil.
-func (b *bag) index(bound uint64) *index {
-	if i := slices.IndexFunc(b.indexes, func(x *index) bool { return x.bound == bound }); i >= 0 {
-		return b.indexes[i]
-	}
-	return nil
-}
-
-// outgrown reports that the contents no longer suit the bag: its size has
-// changed class, or they are mostly about removed tuples.
+// outgrown reports that the contents are mostly about removed tuples.
 func (x *index) outgrown() bool {
-	live, weight, small := x.bag.live, x.bag.weight(), x.bag.shard().engine.tuning.smallBagTuples
-	switch {
-	case x.exact != nil:
-		return weight > 2*small || x.exact.entries > 4*live+small/16
-	case x.coarse != nil:
-		return weight < small/2 || x.coarse.tuples > 4*live
-	}
-	return false
-}
-
-func (x *index) account() {
-	size := int64(indexOverhead)
-	if x.exact != nil {
-		size += x.exact.size()
-	}
-	if x.coarse != nil {
-		size += x.coarse.size()
-	}
-	x.bag.shard().recharge(&x.charge, size, false)
+	return x.built() && (x.bag.live == 0 && x.isLarge || x.entries > 4*x.bag.live+x.engine().tuning.loopTuples)
 }
 
 // clear deletes the contents, in memory and on disk.
 func (x *index) clear() {
-	if x.coarse != nil {
-		x.coarse.deleteStored()
+	if x.built() && x.written {
+		x.engine().deleteIndex(x.diskKey(kindIndex))
 	}
-	x.exact, x.coarse, x.wasted = nil, nil, 0
+	x.forgetContents()
+	x.wasted = 0
 	x.account()
 }
 
 // release frees the memory of an index that its bag no longer lists.
 func (x *index) release() {
-	x.exact, x.coarse, x.released = nil, nil, true
+	x.forgetContents()
+	x.released = true
 	x.bag.shard().recharge(&x.charge, 0, false)
 }
 
@@ -235,19 +258,22 @@ func (b *bag) dropIndexes(unwanted func(*index) bool) {
 	})
 }
 
+// keepsBag reports that x is too dear to build again whenever the cache is full.
+func (x *index) keepsBag() bool { return x.built() && x.isLarge }
+
 // evictIndexes drops idle indexes that are quick to build again.
 func (b *bag) evictIndexes() {
 	b.dropIndexes(func(x *index) bool {
 		idle := !x.used && !b.used
 		x.used = false
-		return idle && x.coarse == nil
+		return idle && !x.keepsBag()
 	})
 }
 
 func (e *Engine) expireIndexes() {
 	expired := func(x *index) bool {
 		life := e.tuning.indexLife
-		if x.coarse != nil && x.coarse.written {
+		if x.built() && x.written {
 			life = e.tuning.storedLife
 		}
 		return e.env.Now()-x.lastUsed > life || x.outgrown()

@@ -26,9 +26,9 @@ func wideTuple(n int) []any {
 	return append(values, n%2)
 }
 
-// eachWideRig runs a test on a bag that gets exact indexes, and on one that gets coarse ones.
+// eachWideRig runs a test on a bag that the loop may index, and on one that only other cores do.
 func eachWideRig(t *testing.T, test func(*testing.T, *wideRig)) {
-	for name, memory := range map[string]int64{"exact": DefaultMemoryBytes, "coarse": 16 << 20} {
+	for name, memory := range map[string]int64{"small": DefaultMemoryBytes, "large": 16 << 20} {
 		t.Run(name, func(t *testing.T) {
 			r := &wideRig{rig: memoryRig(t, memory), key: keyOf(1, encode(wideTuple(0)...)), count: 30_000}
 			for n := range r.count {
@@ -74,11 +74,7 @@ func TestAnIndexServesPatternsThatGiveMoreFields(t *testing.T) {
 
 func TestAPoorIndexOnSomeFieldsDoesNotPreventAGoodOne(t *testing.T) {
 	eachWideRig(t, func(t *testing.T, r *wideRig) {
-		x := r.shard.bag(r.key).addIndex(1 << parityField)
-		x.exact = (&exactIndex{seqs: map[uint32][]uint64{}})
-		if r.tuning.smallBagTuples < uint64(r.count) {
-			r.shard.WantIndex(r.key, 1<<parityField)
-		}
+		r.shard.bag(r.key).useIndex(1 << parityField).begin(0)
 		for range 20 {
 			r.tick()
 		}

@@ -84,14 +84,14 @@ const (
 	kindRecord
 	kindMask
 	kindIndex
-	kindPosting
+	kindPage
 	kindDigest
 	kindBlock
 	kindBulk
 )
 
 // spaceKinds are, in order, the kinds whose keys go on with a home and a space.
-var spaceKinds = []kind{kindBag, kindRecord, kindMask, kindIndex, kindPosting, kindDigest, kindBlock, kindBulk}
+var spaceKinds = []kind{kindBag, kindRecord, kindMask, kindIndex, kindPage, kindDigest, kindBlock, kindBulk}
 
 // home is where one copy of a group's state lives in the key space. A snapshot
 // is written under a new generation, beside the state that it replaces.

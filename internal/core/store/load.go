@@ -52,15 +52,6 @@ func (src blockSource) read(v *view, from, limit uint64, visit func(*block) bool
 	})
 }
 
-// skim is read with no garbage and no masks. Each block is valid during its visit only.
-func (src blockSource) skim(v *view, from, limit uint64, visit func(*packed) bool) error {
-	var u unpacker
-	return scanStretch(v, src.blocks, from, limit, func(end uint64, value []byte) (bool, error) {
-		err := u.unpack(end, value)
-		return err == nil && visit(&u.packed), err
-	})
-}
-
 // unpacker decodes stored blocks, each into the buffers of the last.
 type unpacker struct {
 	packed

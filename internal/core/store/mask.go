@@ -62,3 +62,5 @@ func decodeMask(value []byte) mask {
 	}
 	return m
 }
+
+func (m mask) has(slot int) bool { return slot/64 < len(m) && m[slot/64]>>(slot%64)&1 == 1 }

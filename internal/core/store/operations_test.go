@@ -20,7 +20,7 @@ func (w *world) values(shape int) []any {
 	case 0:
 		return []any{"job", w.IntN(300), strings.Repeat("x", pick(w, 0, 1, 1, 2, 40, 300)), w.IntN(3)}
 	case 1:
-		return []any{"result", w.IntN(1 << 20), pick(w, 0.0, math.Copysign(0, -1), math.NaN(), 1.5)}
+		return []any{"result", w.IntN(1 << 20), pick(w, 0.0, math.Copysign(0, -1), math.NaN(), 1.5, w.NormFloat64(), math.Inf(w.IntN(2)-1))}
 	case 2:
 		return []any{w.IntN(12), pick[any](w, true, 7, []byte{1})}
 	default:
@@ -71,6 +71,8 @@ func (w *world) operate(g int) {
 		count, size := pick(w, 1, 5, 100, math.MaxInt), pick(w, 0, 50, 1000, math.MaxInt)
 		w.checkSpan(g, k, from, count, size)
 		w.checkCollect(g, k, from, from+w.Uint64N(100), false)
+	case n < 6 && shape < 2:
+		w.checkBands(g, k, w.loosen(values, pick[uint64](w, 1, 1, 9)), tuple.Ranking{Field: 1 + shape*w.IntN(2), Most: pick(w, 1, 5, 300), Lowest: w.IntN(2) == 0})
 	case n < 8:
 		w.checkFind(g, k, w.loosen(values, pick[uint64](w, 3, 3, 2, 1, 5, 9, 11)), pick(w, 0, from))
 	case n < 9:
@@ -83,7 +85,7 @@ func (w *world) operate(g int) {
 			w.checkWalk(g, space, k.Area(), p)
 		}
 		if w.IntN(20) == 0 && shape < 2 {
-			s.WantIndex(k, pick[uint64](w, 2, 4))
+			s.WantIndex(k, pick[uint64](w, 2, 4, 3))
 		}
 		// What is fetched here meets whatever happens next.
 		needs := s.Needs()
@@ -181,6 +183,26 @@ func (w *world) checkFind(g int, k BagKey, p *tuple.Pattern, from uint64) {
 			require.Greater(w.t, next, from)
 		}
 		from = next
+	}
+}
+
+// checkBands searches the first few bands of a top, which must be the best values and leave none out.
+func (w *world) checkBands(g int, k BagKey, p *tuple.Pattern, best tuple.Ranking) {
+	r, rest := w.reader(g), tuple.EveryNumber(tuple.Kind(k.signature().Shape()[1+best.Field]))
+	for bands := 0; r != nil && bands < 3 && !rest.IsEmpty(); {
+		band, later := r.CutBand(w.shards[g], k, best, rest, math.MaxUint64, new(pick(w, 0, 1000)))
+		if r.Waiting() {
+			w.await(r)
+			continue
+		}
+		if best.Lowest {
+			require.Equal(w.t, results(rest.Low, rest.Above(band.High)), results(band.Low, later))
+		} else {
+			require.Equal(w.t, results(rest.High, rest.Below(band.Low)), results(band.High, later))
+		}
+		require.False(w.t, band.IsEmpty())
+		w.checkFind(g, k, p.Within(best.Field, band), 0)
+		rest, bands = later, bands+1
 	}
 }
 

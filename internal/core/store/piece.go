@@ -7,121 +7,90 @@ import (
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
-// piece is one core's share of building an index: the blocks that end in (from, limit].
-// It runs off the loop.
+// piece makes one run of an index, on the loop or as one core's share of a round.
 type piece struct {
-	segment
-	bound       uint64
-	from, limit uint64
-	// endsAtBlock says that no block reaches across limit.
-	endsAtBlock bool
-	// unsaved, if there are any, are the blocks. Otherwise they are on disk.
-	unsaved    []packed
-	room, used int // in tuples
+	fields indexed
+	// from is where the run begins. The piece stops short once it has read room tuples.
+	from         uint64
+	room, tuples int
+	entries      []entry
 
-	// built is the result, and takes the place of the segments in replaces.
-	built    *segment
-	replaces []*segment
-	whole    bool // it got to limit
-
-	hasher hasher
-	seen   []uint32 // a hash table of the places in postings, plus one, of the block's hashes
+	hasher *hasher
+	column []tuple.Ordinal
 }
 
-func (s *piece) build(v *view, src blockSource) (err error) {
-	s.whole, s.base = true, s.from
-	if s.unsaved == nil {
-		err = s.addStored(v, src)
-	}
-	for i := 0; i < len(s.unsaved) && s.whole; i++ {
-		s.add(&s.unsaved[i])
-	}
-	if s.whole && s.endsAtBlock {
-		s.end = s.limit
-	}
-	if s.end == 0 {
-		s.built = &s.segment
-		return err
-	}
-	s.built, s.replaces = mergeWhileSimilar(s.replaces, &s.segment)
-	return err
-}
-
-// addStored reads only the blocks that have no digest.
-func (s *piece) addStored(v *view, src blockSource) (err error) {
-	for end := s.from; end < s.limit && s.whole && err == nil; {
-		var from uint64
-		if from, end, err = src.readDigests(v, end, s.limit, s.bound, s.addDigest); from < end && err == nil {
-			err = src.skim(v, from, end, s.add)
+// read makes the entries of a skim, which it leaves where it has stopped. It reads no block whose digest will do.
+func (s *piece) read(v *view, blocks *skim) (err error) {
+	for more := true; more && blocks.from < blocks.end && err == nil; {
+		bareEnd := blocks.end
+		if !s.fields.isOrdered() {
+			bareEnd, more, err = blocks.readDigests(v, uint64(s.fields), s.addDigest)
+		}
+		if more && err == nil {
+			more, err = blocks.read(v, bareEnd, s.add)
 		}
 	}
 	return err
 }
 
-// add indexes the next block, and reports whether there is room for another.
-func (s *piece) add(p *packed) bool {
-	if !s.beginBlock(p.first, p.end, p.slots()) {
-		return false
+// add is a partVisitor.
+func (s *piece) add(p *packed, removed mask, part stretch) bool {
+	limit, blockStart := p.slot(part.end), len(s.entries)
+	for first, stop := removed.liveRun(p.slot(part.from), limit); first < stop; first, stop = removed.liveRun(stop, limit) {
+		for i, key := range s.keysOf(p, first, stop) {
+			s.addKey(key, p.seq(first+i), blockStart)
+		}
+		s.tuples += stop - first
 	}
-	p.openRows()
+	return s.tuples < s.room
+}
+
+// keysOf returns the keys of some slots, which are valid until the next call.
+func (s *piece) keysOf(p *packed, first, stop int) []tuple.Ordinal {
+	s.column = s.column[:0]
+	if s.fields.isOrdered() {
+		s.column = tuple.AppendOrdinals(s.column, p.tuples(first, stop), s.fields.field())
+		return s.column
+	}
 	// Neighbours often agree up to the last indexed field, as the results of one job do.
 	var known []byte
-	for i := range p.slots() {
+	var hash uint32
+	for i := first; i < stop; i++ {
 		if t := p.tuples(i, i+1); known == nil || !bytes.HasPrefix(t, known) {
 			_, at := tuple.Header(t)
-			known = t[:tuple.SkipFields(t, at, bits.Len64(s.bound))]
-			s.addOnce(newPosting(s.hasher.ofTuple(t, s.bound), p.seq(i)-s.base))
+			known, hash = t[:tuple.SkipFields(t, at, bits.Len64(uint64(s.fields)))], s.hasher.ofTuple(t, uint64(s.fields))
 		}
+		s.column = append(s.column, tuple.Ordinal(hash))
 	}
-	return s.use(max(p.slots(), len(p.data)/256))
+	return s.column
+}
+
+// addKey lengthens the last entry if it can, but never across blocks. This block's entries begin at blockStart.
+func (s *piece) addKey(key tuple.Ordinal, seq uint64, blockStart int) {
+	offset := uint32(seq - s.from)
+	if last := len(s.entries) - 1; last >= blockStart && s.entries[last].key == key {
+		s.entries[last].span = offset + 1 - s.entries[last].offset
+	} else {
+		s.entries = append(s.entries, entry{key, offset, 1})
+	}
 }
 
 // addDigest is add for the block that d describes.
-func (s *piece) addDigest(d *digest) bool {
-	if !s.beginBlock(d.first, d.end, d.slots()) {
-		return false
-	}
+func (s *piece) addDigest(d *digest, part stretch) bool {
+	blockStart, isWhole := len(s.entries), uint64(d.slots()) == d.end-d.first
 	for i := range d.slots() {
-		s.addOnce(newPosting(d.hash(i, s.bound), d.first-s.base))
-	}
-	return s.use(d.slots())
-}
-
-// beginBlock counts a block in, unless its offsets would not fit.
-func (s *piece) beginBlock(first, end uint64, slots int) bool {
-	if s.tuples == 0 {
-		s.base = first
-	}
-	s.whole = end-s.base < 1<<offsetBits
-	if !s.whole {
-		return false
-	}
-	size := 4
-	for size < 2*slots {
-		size *= 2
-	}
-	s.seen = append(s.seen[:0], make([]uint32, size)...)
-	s.end, s.tuples = end, s.tuples+uint64(slots)
-	return true
-}
-
-// use takes up room, and reports whether any is left.
-func (s *piece) use(room int) bool {
-	s.used += room
-	s.whole = s.used < s.room
-	return s.whole
-}
-
-func (s *piece) addOnce(p posting) {
-	for at := int(p >> offsetBits); ; at++ {
-		place := &s.seen[at&(len(s.seen)-1)]
-		if *place == 0 {
-			s.postings = append(s.postings, p)
-			*place = uint32(len(s.postings))
-			return
-		}
-		if s.postings[*place-1]>>offsetBits == p>>offsetBits {
-			return
+		key, seq := tuple.Ordinal(d.hash(i, uint64(s.fields))), d.first+uint64(i)
+		if !isWhole { // A digest does not say which numbers are missing.
+			s.entries = append(s.entries, entry{key, uint32(part.from - s.from), uint32(part.end - part.from)})
+		} else if part.from <= seq && seq < part.end {
+			s.addKey(key, seq, blockStart)
 		}
 	}
+	s.tuples += d.slots()
+	return s.tuples < s.room
+}
+
+// finish returns the run, which ends at end.
+func (s *piece) finish(end uint64, pageSize int) *run {
+	return newRun(stretch{s.from, end}, sortEntries(s.entries), pageSize)
 }

@@ -67,7 +67,8 @@ func newWorld(t *testing.T, seed uint64) *world {
 	w.tuning.inlineBytes, w.tuning.cacheBytes = pick(w, 0, 60, 2000), pick[int64](w, 0, 8<<10, 1<<20)
 	w.tuning.ownTableBytes, w.tuning.tableBytes = pick(w, 500, 1<<20), pick(w, 2000, 1<<20)
 	w.tuning.smallBagTuples, w.tuning.shortScan = pick[uint64](w, 4, 40, 4000), pick[uint64](w, 0, 20)
-	w.tuning.segmentTuples, w.tuning.spillPostings = pick(w, 8, 200), pick(w, 4, 100)
+	w.tuning.segmentTuples, w.tuning.runEntries = pick(w, 8, 200), pick(w, 4, 100, 10_000)
+	w.tuning.loopTuples, w.tuning.pageEntries, w.tuning.indexBytes = pick[uint64](w, 1, 8, 100), pick(w, 1, 4, 64), pick[int64](w, 256, 4<<10, 1<<20)
 	w.tuning.indexCores, w.tuning.walkAheadBags = pick(w, 1, 2, 5), pick(w, 1, 3, 100)
 	w.tuning.readAheadBlocks, w.tuning.spareBlocks = pick(w, 1, 8), 4
 	w.tuning.indexLife, w.tuning.storedLife = pick(w, time.Second, time.Hour), pick(w, 2*time.Second, time.Hour)
@@ -274,6 +275,7 @@ func (w *world) checkAtRest() {
 	}
 	require.Zero(w.t, w.engine.Unsaved())
 	require.Zero(w.t, w.engine.cachedBytes)
+	require.Zero(w.t, w.engine.indexMemory)
 	w.engine.scan([]byte{0}, []byte{0xff}, func(key, _ []byte) bool {
 		require.Contains(w.t, []kind{kindShard, kindRecord}, kind(key[0]), "left on disk: %x", key)
 		return true

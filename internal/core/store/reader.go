@@ -20,10 +20,10 @@ type Reader struct {
 	// lower is what was read together with the last bag.
 	lower *lowerBags
 	// walked is the bags that were last read ahead.
-	walked walk
-	// places is what remains of the last look into an index on disk.
-	places  *candidates
+	walked  walk
 	sifting sifting
+	// hasAwaitedMarks says that CutBand has waited for pages, and makes do without any that have left memory again.
+	hasAwaitedMarks bool
 	// lacking is what the present call wants read, however small the bag's share of the cache. spanned is
 	// the tuples that a large span had found when it last had to wait.
 	lacking amount
@@ -53,6 +53,14 @@ func (r *Reader) Waiting() bool { return r != nil && r.waiting }
 
 // Then sets what to call, on the loop, when the present wait ends.
 func (r *Reader) Then(resume func()) { r.then = resume }
+
+// Bag is Shard.Bag. The result is void if r is Waiting.
+func (r *Reader) Bag(s *Shard, k BagKey) BagInfo {
+	if !r.hasBag(s, k) {
+		return BagInfo{}
+	}
+	return s.Bag(k)
+}
 
 // Find is Shard.Find, but makes no progress if it has to wait first.
 func (r *Reader) Find(s *Shard, k BagKey, p *tuple.Pattern, from uint64, budget *int, visit visitor) (next uint64, done bool) {

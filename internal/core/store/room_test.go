@@ -51,13 +51,13 @@ func TestIndexesLeaveTheReserveAloneAndGoOnWhenThereIsRoom(t *testing.T) {
 	r.fillResults(10_000, resultsPerJob)
 	r.engine.NoteDiskUsage(usageWith(300))
 	r.buildIndex()
-	require.Zero(t, r.storedKeys(kindPosting))
+	require.Zero(t, r.storedKeys(kindPage))
 	seqs, _ := r.find(resultKey, moleculePattern(9_999))
 	require.Len(t, seqs, resultsPerJob)
 
 	r.engine.NoteDiskUsage(usageWith(400))
 	r.buildIndex()
-	require.Positive(t, r.storedKeys(kindPosting))
+	require.Positive(t, r.storedKeys(kindPage))
 }
 
 func TestAnIndexIsNotWrittenIfItsRoomHasGoneByItsTurn(t *testing.T) {
@@ -67,11 +67,11 @@ func TestAnIndexIsNotWrittenIfItsRoomHasGoneByItsTurn(t *testing.T) {
 	r.fillResults(10_000, resultsPerJob)
 	r.engine.NoteDiskUsage(usageWith(400))
 	r.buildIndex()
-	require.Zero(t, r.storedKeys(kindPosting))
+	require.Zero(t, r.storedKeys(kindPage))
 
 	fs.freeMiB.Store(400)
 	r.pass(11 * upkeepTicks)
-	require.Positive(t, r.storedKeys(kindPosting))
+	require.Positive(t, r.storedKeys(kindPage))
 }
 
 func TestTheSweepOfAWideBagFreesEachPartAsItGoes(t *testing.T) {

@@ -78,7 +78,7 @@ func moleculePattern(job int) *tuple.Pattern {
 
 // buildIndex asks for an absent molecule until its index covers the bag.
 func (r *rig) buildIndex() {
-	for from := uint64(0); len(r.engine.coarseIndexes) == 0; {
+	for from := uint64(0); len(r.engine.largeIndexes) == 0; {
 		budget := 1 << 16
 		next, done := r.shard.Find(resultKey, moleculePattern(-1), from, &budget, nil)
 		from = next
@@ -86,8 +86,8 @@ func (r *rig) buildIndex() {
 			from = 0
 		}
 	}
-	for c, before := r.engine.coarseIndexes[0], [2]uint64{}; before != [2]uint64{c.covered, c.storedEnd}; r.tick() {
-		before = [2]uint64{c.covered, c.storedEnd}
+	for c, before := r.engine.largeIndexes[0], [2]uint64{}; before != [2]uint64{c.covered, uint64(c.stored)}; r.tick() {
+		before = [2]uint64{c.covered, uint64(c.stored)}
 	}
 }
 

@@ -284,9 +284,6 @@ func (s *Shard) forget(b *bag) {
 	for _, x := range b.indexes {
 		x.release()
 	}
-	for _, x := range b.extents {
-		x.release()
-	}
 	if b.dirty {
 		s.engine.dirtyBags--
 	}

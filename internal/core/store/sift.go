@@ -1,7 +1,6 @@
 package store
 
 import (
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -9,9 +8,8 @@ import (
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
-// A search with a range begins on the loop, like any other. If matches prove rare, it goes on by
-// sifting: several cores read the stretches that the extents do not rule out, and return the matches
-// themselves, so that no block enters the cache. They also return the extents of all that they read.
+// A search that no index helps begins on the loop. If matches prove rare, it goes on by sifting: several
+// cores read the bag, and return the matches themselves, so that no block enters the cache.
 //
 // Sealed stretches never gain a tuple, so what a round of sifting found includes every match that its
 // stretch will ever hold. The loop only has to check that each is still there.
@@ -30,10 +28,10 @@ const (
 	usualRound, mostSiftScale = 200 * time.Millisecond, 64
 )
 
-// sifting is a Reader's state for searches with ranges.
+// sifting is a Reader's state for searches by values or ranges.
 type sifting struct {
 	bag BagKey
-	// waste is how many tuples have been passed, less denseGap for each match.
+	// waste is how many tuples have been passed, less denseGap for each match. Large ones count for more.
 	waste int
 	// The next round has this many pieces, which each read this many sequence numbers.
 	pieces int
@@ -41,6 +39,13 @@ type sifting struct {
 	// scale multiplies the limits on a piece.
 	scale int
 	last  *sifted
+
+	// places is what remains of the last window of an index, and pagedRun the run whose pages were waited for.
+	places   *candidates
+	pagedRun uint64
+	// The blocks of so many candidates were fetched last, up to fetchedEnd.
+	fetchCount int
+	fetchedEnd uint64
 }
 
 // sifted is what one round found.
@@ -60,68 +65,11 @@ type siftedMatch struct {
 	tuple []byte
 }
 
-// runRanged is the search for a pattern with a range after its first field.
-func (f *search) runRanged(visit visitor) {
-	b, s := f.bag, new(sifting)
+// wouldSift reports whether other cores should read on for f. A small bag soon has an index of a pattern's values instead.
+func (f *search) wouldSift(s *sifting) bool {
+	b := f.bag
 	shortScan := b.shard().engine.tuning.shortScan
-	if f.reader != nil {
-		s = &f.reader.sifting
-	}
-	if s.bag != b.key {
-		*s = sifting{bag: b.key, pieces: 1, width: 2*shortScan + 1, scale: 1}
-	}
-	counted := func(seq uint64, t []byte) bool {
-		s.waste = max(s.waste-denseGap, 0)
-		return visit(seq, t)
-	}
-	for f.next < b.tail && !f.over() {
-		switch budget := f.budget; {
-		case s.last.serves(f):
-			f.visitSifted(s, counted)
-		case f.prefersIndex(s):
-			f.runIndexed(counted)
-			s.waste += budget - f.budget
-		default:
-			f.scanOrSift(s, counted)
-		}
-		s.waste = min(s.waste, 4*int(shortScan)+1)
-	}
-	if f.next >= b.tail {
-		*s = sifting{}
-	}
-}
-
-// prefersIndex reports whether the pattern's values seem to lead to its matches sooner than its ranges do.
-func (f *search) prefersIndex(s *sifting) bool {
-	b, bound, t := f.bag, f.pattern.Bound&^1, &f.bag.shard().engine.tuning
-	helps := func(x *index) bool { return x.built() && x.bound&^bound == 0 }
-	return bound != 0 && (b.weight() <= t.smallBagTuples || s.waste <= 2*int(t.shortScan) && slices.ContainsFunc(b.indexes, helps))
-}
-
-// scanOrSift scans a little of the next stretch that may hold a match, or has the reader wait for a round.
-func (f *search) scanOrSift(s *sifting, visit visitor) {
-	b, shortScan := f.bag, f.bag.shard().engine.tuning.shortScan
-	next := b.nextStretch(f.pattern, f.next, &f.budget)
-	s.waste += int(next.from - f.next)
-	f.skipTo(next.from)
-	if f.reader != nil && s.waste > int(shortScan/2) && f.next+shortScan < b.sealedEnd() {
-		f.sift(s)
-		return
-	}
-	// Each match makes up only for the tuples before it, so those are counted first.
-	counted := next.from
-	f.scan(min(next.end, b.tail, next.from+shortScan/2+1), func(seq uint64, t []byte) bool {
-		s.waste, counted = s.waste+int(seq-counted), seq
-		return visit(seq, t)
-	})
-	s.waste += int(f.next - counted)
-}
-
-func (b *bag) sealedEnd() uint64 {
-	if last := b.openBlock(); last != nil {
-		return last.lo
-	}
-	return b.tail
+	return f.reader != nil && s.waste > int(shortScan/2) && f.next+shortScan/b.scanCost() < b.sealedEnd() && (f.pattern.Bound <= 1 || !b.isSmall())
 }
 
 // serves reports whether f can go on from these findings, which may be nil. After a checkpoint each
@@ -143,12 +91,12 @@ func (f *search) visitSifted(s *sifting, visit visitor) {
 		if f.over() {
 			return
 		}
-		s.waste += int(m.seq - f.next)
+		s.waste += int((m.seq - f.next) * f.bag.scanCost())
 		f.skipTo(m.seq)
 		f.budget--
 		if f.pattern.InRanges(m.tuple) && f.isStillThere(found, m.seq) {
 			f.budget -= siftedMatchCost
-			f.declined = !visit(m.seq, m.tuple)
+			f.declined, s.waste = !visit(m.seq, m.tuple), max(s.waste-denseGap*int(f.bag.scanCost()), 0)
 		} else if f.reader.Waiting() {
 			return
 		}
@@ -170,8 +118,11 @@ func (f *search) isStillThere(found *sifted, seq uint64) bool {
 }
 
 // sift makes the reader wait for a round that begins at f.next.
-func (f *search) sift(s *sifting) {
-	b, r := f.bag, f.reader
+func (f *search) sift() {
+	b, r, s := f.bag, f.reader, &f.reader.sifting
+	if s.pieces == 0 {
+		s.pieces, s.width, s.scale = 1, 2*b.shard().engine.tuning.shortScan+1, 1
+	}
 	found := &sifted{stretch: stretch{f.next, f.next}, pattern: f.pattern, bag: b, saves: b.saves}
 	found.isRepeat = s.last != nil && !s.last.isCurrent(b)
 	e, pieces := b.shard().engine, b.planRound(f.pattern, f.next, s)
@@ -183,21 +134,12 @@ func (f *search) sift(s *sifting) {
 	})
 }
 
-// planRound shares out the sealed stretches from seq on that may hold a match. There is at least one.
+// planRound shares out the sealed blocks from seq on. There is at least one piece.
 func (b *bag) planRound(p *tuple.Pattern, seq uint64, s *sifting) (pieces []*siftPiece) {
-	src, limit, unbudgeted := b.source(), b.sealedEnd(), math.MaxInt
-	for len(pieces) < s.pieces && seq < limit {
-		piece := &siftPiece{pattern: p, source: src, storedEnd: b.durableEnd, room: s.scale * siftRoom(&b.shard().engine.tuning), keptCost: s.scale * keptByteCost}
-		for left := s.width; left > 0 && seq < limit; {
-			next := b.nextStretch(p, seq, &unbudgeted)
-			if next.from < limit {
-				next.end = min(next.end, limit, next.from+left)
-				piece.plan(b, next)
-				left -= next.end - next.from
-			}
-			seq = min(next.end, limit)
-		}
-		piece.end, pieces = seq, append(pieces, piece)
+	for limit := b.sealedEnd(); len(pieces) < s.pieces && seq < limit; {
+		next := stretch{seq, min(seq+s.width, limit)}
+		room := s.scale * siftRoom(&b.shard().engine.tuning)
+		pieces, seq = append(pieces, &siftPiece{blocks: b.newSkim(next), planned: next, pattern: p, room: room, keptCost: s.scale * keptByteCost}), next.end
 	}
 	return pieces
 }
@@ -206,14 +148,16 @@ func (b *bag) planRound(p *tuple.Pattern, seq uint64, s *sifting) (pieces []*sif
 func (s *sifting) endRound(found *sifted, pieces []*siftPiece, took time.Duration) {
 	b, whole, fullest := found.bag, true, 0
 	for _, p := range pieces {
-		b.learnFrom(p)
+		if b.place != nil {
+			b.noteWaste(p.pattern, p.waste, p.planned.from)
+		}
 		if !whole {
 			continue
 		}
-		found.matches, found.end = append(found.matches, p.matches...), p.end
+		found.matches, found.end = append(found.matches, p.matches...), p.blocks.from
 		whole, fullest = p.used < p.room, max(fullest, p.used)
 		if !whole {
-			s.pieces, s.width = max(s.pieces/2, 1), max(p.numbers/2, 1)
+			s.pieces, s.width = max(s.pieces/2, 1), max((p.blocks.from-p.planned.from)/2, 1)
 		}
 	}
 	if t := &b.shard().engine.tuning; whole {
@@ -228,19 +172,6 @@ func (s *sifting) endRound(found *sifted, pieces []*siftPiece, took time.Duratio
 		s.width = min(s.width, uint64(s.scale*t.segmentTuples))
 	}
 	s.last = found
-}
-
-// learnFrom keeps a piece's extents, and counts what an index of the pattern's values would have saved.
-func (b *bag) learnFrom(p *siftPiece) {
-	if b.place == nil || len(p.stretches) == 0 || p.extents == nil {
-		return
-	}
-	for i, r := range p.pattern.LaterRanges() {
-		b.addExtents(r.Field, p.extents[i])
-	}
-	if bound := p.pattern.Bound &^ 1; bound != 0 {
-		b.noteWaste(b.index(bound), bound, &search{barren: p.barren}, p.stretches[0].from)
-	}
 }
 
 // sifts are the shares of rounds that run, and those that wait for a core.

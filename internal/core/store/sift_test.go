@@ -43,9 +43,11 @@ func (r *rig) sift(reader *Reader, k BagKey, p *tuple.Pattern, from uint64, most
 	return seqs
 }
 
-func TestExtentsSpareBlocksThatHaveOnlyNaNBesideOtherValues(t *testing.T) {
+func TestAnOrderSparesBlocksThatHaveOnlyNaNBesideOtherValues(t *testing.T) {
 	r, k := newSiftRig(t)
-	require.Len(t, r.sift(new(Reader), k, rare, 0, math.MaxInt), siftedTuples/rareGap)
+	for range 4 {
+		require.Len(t, r.sift(new(Reader), k, rare, 0, math.MaxInt), siftedTuples/rareGap)
+	}
 	require.Zero(t, r.engine.coldReads)
 	seqs, cost := r.find(k, rare)
 	require.Len(t, seqs, siftedTuples/rareGap)
@@ -82,6 +84,7 @@ func TestMoreSearchesThanCoresAllEnd(t *testing.T) {
 
 func TestCheckpointsDoNotMakeASearchFetchEachMatch(t *testing.T) {
 	r, k := newSiftRig(t)
+	r.engine.tuning.indexBytes = -1 // With no room for an index, it goes on sifting.
 	var reader Reader
 	from := r.sift(&reader, k, rare, 0, 1)[0] + 1
 	cached := len(r.shard.bags[k].blocks)

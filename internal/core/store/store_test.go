@@ -194,7 +194,7 @@ func TestLargestTuplesAndFirstFields(t *testing.T) {
 	}
 }
 
-func TestSmallBagGetsAnExactIndex(t *testing.T) {
+func TestSmallBagIsIndexedOnTheLoop(t *testing.T) {
 	r := memoryRig(t, DefaultMemoryBytes)
 	k, patterns := r.fillCounters(3000)
 	for round := range 3 {
@@ -202,7 +202,7 @@ func TestSmallBagGetsAnExactIndex(t *testing.T) {
 			seqs, cost := r.find(k, p)
 			require.Len(t, seqs, 1)
 			if round > 0 {
-				require.Less(t, cost, 10)
+				require.Less(t, cost, 4*freshTuples)
 			}
 			r.shard.Remove(k, seqs[0], seqs[0]+1, nil)
 			r.shard.Append(k, 1, encode("counter", i, round))
@@ -223,10 +223,10 @@ func TestLargeBagIndexIsBuiltKeptAndDropped(t *testing.T) {
 	}
 	r.buildIndex()
 	lookUp()
-	require.Positive(t, r.storedKeys(kindPosting))
+	require.Positive(t, r.storedKeys(kindPage))
 
 	r.reopen()
-	require.Greater(t, r.engine.coarseIndexes[0].covered, uint64(jobs*resultsPerJob/2))
+	require.Greater(t, r.engine.largeIndexes[0].covered, uint64(jobs*resultsPerJob/2))
 	r.buildIndex()
 	lookUp()
 
@@ -234,7 +234,7 @@ func TestLargeBagIndexIsBuiltKeptAndDropped(t *testing.T) {
 	for range upkeepTicks {
 		r.tick()
 	}
-	require.Zero(t, r.storedKeys(kindPosting)+r.storedKeys(kindIndex)+len(r.engine.indexes))
+	require.Zero(t, r.storedKeys(kindPage)+r.storedKeys(kindIndex)+len(r.engine.indexes))
 }
 
 // Followers check only the tuples added since a search, and should build nothing.

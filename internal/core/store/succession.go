@@ -3,7 +3,7 @@ package store
 // IndexName names an index to other replicas.
 type IndexName struct {
 	Bag BagKey
-	// Fields has a bit for each indexed field.
+	// Fields has a bit for each indexed field, and bit 0 for the order of one.
 	Fields uint64
 }
 
@@ -12,11 +12,11 @@ const namedIndexes, namedKeyBytes = 64, 1 << 10
 
 // IndexesInUse returns the complete indexes of a group's large bags that have been used lately.
 func (e *Engine) IndexesInUse(group uint32) (names []IndexName) {
-	for _, c := range e.coarseIndexes {
-		x, b := c.index, c.index.bag
-		isUsed := c.current() && x.ready() && e.env.Now()-x.lastUsed <= e.tuning.indexLife
+	for _, x := range e.largeIndexes {
+		b := x.bag
+		isUsed := x.isCurrent() && !b.isSmall() && x.hasCaughtUp() && e.env.Now()-x.lastUsed <= e.tuning.indexLife
 		if isUsed && b.shard().home.group == group && len(b.key) <= namedKeyBytes && len(names) < namedIndexes {
-			names = append(names, IndexName{b.key, x.bound})
+			names = append(names, IndexName{b.key, uint64(x.fields)})
 		}
 	}
 	return names
@@ -41,14 +41,9 @@ func (e *Engine) PrepareIndexes(group uint32, names []IndexName) (ready bool) {
 	ready = true
 	for _, name := range names {
 		s.WantIndex(name.Bag, name.Fields)
-		if b := s.liveBag(name.Bag); b != nil && b.weight() > e.tuning.smallBagTuples {
-			ready = ready && b.index(name.Fields).coarse.hasCaughtUp()
+		if b := s.liveBag(name.Bag); b != nil && !b.isSmall() {
+			ready = ready && b.index(indexed(name.Fields)).hasCaughtUp()
 		}
 	}
 	return ready
-}
-
-// hasCaughtUp reports whether little is left to index. A build stops short of the tail if the last tuples have been taken.
-func (c *coarseIndex) hasCaughtUp() bool {
-	return c.covered+2*c.stride >= c.index.bag.sealedEnd() || len(c.nextPieces(1)) == 0
 }

@@ -157,20 +157,6 @@ func TestDenseMatchesAreNotSiftedOneByOne(t *testing.T) {
 	require.Less(t, turns, wideTuples/10)
 }
 
-func TestExtentsThatAreInUseOutlastAFullCache(t *testing.T) {
-	r, k := newWideRig(t)
-	r.turnsToFind(k, wideTuples-1)
-	r.engine.tuning.cacheBytes = -4 // so that not even the first fits
-	r.engine.expireExtents()
-	band, _ := r.shard.CutBand(k, tuple.Ranking{Field: 1, Most: 1}, tuple.EveryNumber(tuple.Int), new(math.MaxInt))
-	require.False(t, band.Has(tuple.OrdinalAt(encode("w", wideTuples/2), 1)))
-	require.LessOrEqual(t, len(r.shard.bags[k].extents[0].list), fewestExtents)
-
-	r.now += r.tuning.indexLife
-	r.engine.expireExtents()
-	require.Empty(t, r.engine.extents)
-}
-
 func TestReadsOffTheLoopReuseAViewOnlyWhileItIsCurrent(t *testing.T) {
 	r := memoryRig(t, 64<<20)
 	used := func() (used *view) {

@@ -9,8 +9,8 @@ import (
 )
 
 // A Top searches each bag in bands of values, the best band first, until no value that is left could
-// still be among the best. The store says where to cut a band so that it touches few blocks, and the
-// cuts change only how long the answer takes: every value is in one band, and each band is searched
+// still be among the best. The store's index says where to cut a band so that it has about as many
+// tuples as are asked for. The cuts change only how long the answer takes: every value is in one band, and each band is searched
 // oldest first. The work is done a page at a time, like a scan's, but stays with the leader.
 //
 // It ranks only the tuples that were there at its first step. One that is replaced before the search has reached it
@@ -19,9 +19,8 @@ import (
 // offerCost is the budget that keeping a tuple among the best uses up.
 const offerCost = 16
 
-// The first band is cut as if each block that it touches had bestPerBlock of the best, as when values
-// grow with time. Each further band touches bandGrowth times more blocks.
-const bestPerBlock, bandGrowth = 64, 4
+// If a band has too few matches, the next has bandGrowth times as many tuples.
+const bandGrowth = 8
 
 // A bag of up to readWholeFactor times the tuples that are asked for, as a capped one usually is, has some of the best
 // in nearly every block. So it is read once, in order.
@@ -33,10 +32,10 @@ type topSearch struct {
 	best   *tuple.Best
 	tails  scanview.Tails
 
-	// In bag, band is being searched and rest is still to be. blocks is what the next band should touch.
+	// In bag, band is being searched and rest is still to be. bandTuples is the size of the next band.
 	bag        store.BagKey
 	band, rest tuple.Interval
-	blocks     int
+	bandTuples int
 	readsWhole bool
 	// inBand is the pattern of what is wanted of band, which is narrowed. The pager's is that of wanted.
 	inBand           *tuple.Pattern
@@ -90,11 +89,13 @@ func (t *topSearch) removing(bag store.BagKey, span command.Span, areReplaced bo
 func (t *topSearch) search() {
 	for t.narrow(); t.more(); t.narrow() {
 		if t.at.Bag != t.bag {
-			isLarge := t.best.Field > 0 && t.reader.IsLarge(t.shard, t.at.Bag)
-			if t.reader.Waiting() {
-				return
-			}
-			t.beginBag(isLarge)
+			t.beginBag()
+		}
+		if t.band.IsEmpty() && !t.cutBand() {
+			return
+		}
+		if t.passed = t.band.IsEmpty(); t.passed {
+			continue
 		}
 		t.narrow()
 		find := t.reader.Find
@@ -104,7 +105,7 @@ func (t *topSearch) search() {
 		t.at.From, t.passed = find(t.shard, t.bag, t.inBand, t.at.From, &t.budget, t.offer)
 		t.passed = t.passed || t.at.From >= t.tails.Of(t.bag)
 		if t.passed && !t.rest.Intersect(t.best.Wanted()).IsEmpty() {
-			t.nextBand()
+			t.band, t.at.From, t.passed = tuple.NoNumber, 0, false
 		}
 	}
 }
@@ -119,24 +120,31 @@ func (t *topSearch) offer(seq uint64, match []byte) bool {
 	return t.budget > 0
 }
 
-// beginBag starts a large bag with an empty band. That finds nothing, but has the store learn where the values are.
-func (t *topSearch) beginBag(isLarge bool) {
-	t.bag, t.band, t.rest, t.blocks = t.at.Bag, tuple.NoNumber, t.best.Wanted(), 1+t.best.Most/bestPerBlock
+// beginBag leaves all the values to later bands.
+func (t *topSearch) beginBag() {
+	t.bag, t.band, t.rest, t.bandTuples = t.at.Bag, tuple.NoNumber, t.best.Wanted(), t.best.Most
 	for _, r := range t.asked.Ranges {
 		if r.Field == t.best.Field {
 			t.rest = t.rest.Intersect(r.Interval)
 		}
 	}
-	t.readsWhole = t.shard.Bag(t.bag).Live <= uint64(readWholeFactor*t.best.Most)
-	if !isLarge || t.readsWhole {
-		t.band, t.rest = t.rest, tuple.NoNumber
-	}
 }
 
-func (t *topSearch) nextBand() {
-	t.rest = t.rest.Intersect(t.best.Wanted())
-	t.band, t.rest = t.shard.CutBand(t.bag, tuple.Ranking{Field: t.best.Field, Most: t.blocks, Lowest: t.best.Lowest}, t.rest, &t.budget)
-	t.at.From, t.passed, t.blocks = 0, false, bandGrowth*t.blocks
+// cutBand takes the next band from rest, and reports false if the reader has to wait first.
+func (t *topSearch) cutBand() bool {
+	live := t.reader.Bag(t.shard, t.bag).Live
+	if t.reader.Waiting() {
+		return false
+	}
+	band, rest := t.rest.Intersect(t.best.Wanted()), tuple.NoNumber
+	if t.readsWhole = live <= uint64(readWholeFactor*t.best.Most); t.best.Field > 0 && !t.readsWhole {
+		size := tuple.Ranking{Field: t.best.Field, Most: t.bandTuples, Lowest: t.best.Lowest}
+		if band, rest = t.reader.CutBand(t.shard, t.bag, size, band, t.tails.Of(t.bag), &t.budget); t.reader.Waiting() {
+			return false
+		}
+	}
+	t.band, t.rest, t.bandTuples = band, rest, bandGrowth*min(t.bandTuples, int(live))
+	return true
 }
 
 // narrow keeps the patterns to the values that are still wanted.
