@@ -75,7 +75,7 @@ func (x *index) await(r *Reader) {
 	if !x.isLarge {
 		return
 	}
-	if x.extend(); x.willGrow() {
+	if x.extend(); x.willGrow() && !r.givesUp() {
 		r.pause(x.bag.key, 0)
 		x.waiting = append(x.waiting, r)
 	}

@@ -114,7 +114,15 @@ func (f *search) step(s *sifting, helpers []keysIn, visit visitor) {
 		if f.next >= x.covered {
 			continue
 		}
-		w := x.runs[x.place(f.next)].window(x.keys, f.next)
+		at := x.place(f.next)
+		if x.runs[at].filter.rulesOut(x.keys.Low) {
+			for at+1 < len(x.runs) && x.runs[at+1].filter.rulesOut(x.keys.Low) {
+				at, f.budget = at+1, f.budget-1
+			}
+			f.skipTo(x.runs[at].end)
+			return
+		}
+		w := x.runs[at].window(x.keys, f.next)
 		f.budget -= 1 + (w.stop-w.first)/fencesPerCost
 		if w.from > f.next {
 			f.skipTo(w.from)
@@ -178,7 +186,7 @@ func (f *search) useWindow(s *sifting, x *index, w *window, visit visitor) {
 	}
 	spare := c.list
 	f.visitCandidates(s, &c, visit)
-	if f.reader != nil && len(c.list) > 0 {
+	if f.reader != nil && !f.reader.neverWaits && len(c.list) > 0 {
 		kept := c
 		kept.list = slices.Clone(c.list)
 		s.places = &kept
@@ -265,6 +273,9 @@ func (f *search) visitInBlock(s *sifting, c *candidates, end uint64, visit visit
 // They are more each time, unless the last ones have left the cache unread.
 func (f *search) fetchCandidates(s *sifting, c *candidates) bool {
 	b := f.bag
+	if f.reader.givesUp() {
+		return true
+	}
 	if f.next < s.fetchedEnd {
 		s.fetchCount = max(s.fetchCount/2, 1)
 	} else {
@@ -315,6 +326,9 @@ func (f *search) hasPages(s *sifting, x *index, w *window) bool {
 	if s.pagedRun = 0; len(missing) == 0 {
 		return true
 	}
+	if x.fetchFilters(); f.reader != nil && f.reader.givesUp() {
+		return false
+	}
 	e, prefix := x.engine(), x.diskKey(kindPage)
 	if f.reader == nil || hasWaited {
 		for _, p := range missing {
@@ -327,7 +341,7 @@ func (f *search) hasPages(s *sifting, x *index, w *window) bool {
 		return true
 	}
 	for _, r := range x.runs[x.place(w.run.end):x.stored] {
-		if later := r.window(w.keys, r.from); len(missing)+later.needed <= mostPages {
+		if later := r.window(w.keys, r.from); len(missing)+later.needed <= mostPages && !r.filter.rulesOut(w.keys.Low) {
 			missing = later.appendMissing(missing)
 		}
 	}

@@ -81,6 +81,7 @@ type Engine struct {
 	runSerial       uint64   // the last one given out
 	undeleted       [][]byte // records of indexes whose deletion failed
 	spareCandidates []candidate
+	glancer         Reader
 	sifts           sifts
 	hasher          hasher
 	coldReads       int // blocks that the loop had to wait for

@@ -46,15 +46,17 @@ type contents struct {
 	entries        uint64
 	// isLarge says that it is among the engine's largeIndexes, and so has upkeep off the loop.
 	isLarge bool
-	// isSearched is false while it is only kept for the day that this replica leads.
+	// isSearched is false while no search here has used it lately, as on a follower.
 	isSearched bool
+	searchedAt time.Duration
 	memory     indexMemory
 
 	stride                    uint64    // the numbers that one piece is expected to cover
 	building, merging, saving bool      // off the loop
 	waiting                   []*Reader // for more to be covered
-	written                   bool      // the disk may hold some of it
-	retryAfter                int       // the tick before which a failed write is not tried again
+	fetchesFilters            bool
+	written                   bool // the disk may hold some of it
+	retryAfter                int  // the tick before which a failed write is not tried again
 }
 
 const (
@@ -180,7 +182,7 @@ func (x *index) earn(wasted, enough uint64) {
 	}
 	if rival == nil || x.wasted >= 2*x.bag.weight() {
 		x.begin(x.bag.head)
-		x.isSearched = true
+		x.isSearched, x.searchedAt = true, x.lastUsed
 	}
 }
 
@@ -209,7 +211,11 @@ const shareEvery = time.Minute
 // noteSearch keeps x alive, and now and then tells the other replicas of it.
 func (x *index) noteSearch() {
 	b := x.bag
-	x.lastUsed, x.used, x.isSearched = x.engine().env.Now(), true, true
+	x.lastUsed, x.used = x.engine().env.Now(), true
+	if x.searchedAt = x.lastUsed; !x.isSearched {
+		x.isSearched = true
+		x.account()
+	}
 	x.noteSize()
 	if tell := b.shard().OnIndexUsed; tell != nil && x.lastUsed >= x.shareAt && !b.isSmall() && x.hasCaughtUp() {
 		x.shareAt = x.lastUsed + shareEvery
@@ -281,6 +287,10 @@ func (e *Engine) expireIndexes() {
 	e.indexes = slices.DeleteFunc(e.indexes, func(x *index) bool {
 		if !x.released && expired(x) {
 			x.bag.dropIndexes(expired)
+		}
+		if x.built() && x.isSearched && e.env.Now()-x.searchedAt > shareEvery {
+			x.isSearched = false
+			x.account()
 		}
 		return x.released
 	})

@@ -149,6 +149,9 @@ func (w *world) reader(g int) *Reader {
 
 func (w *world) checkFind(g int, k BagKey, p *tuple.Pattern, from uint64) {
 	s, r, waits := w.shards[g], w.reader(g), 0
+	if !w.replacing[g] && !s.MayMatch(uint32(g), k, p, new(0)) {
+		require.Empty(w.t, w.models[g].matches(k, p, 0, math.MaxUint64))
+	}
 	for wanted := pick(w, 1, 3, math.MaxInt); wanted > 0; {
 		var got []numbered
 		budget := pick(w, 0, 10, 1000, math.MaxInt)

@@ -92,5 +92,5 @@ func (s *piece) addDigest(d *digest, part stretch) bool {
 
 // finish returns the run, which ends at end.
 func (s *piece) finish(end uint64, pageSize int) *run {
-	return newRun(stretch{s.from, end}, sortEntries(s.entries), pageSize)
+	return newRun(s.fields, stretch{s.from, end}, sortEntries(s.entries), pageSize)
 }

@@ -33,6 +33,8 @@ type Reader struct {
 	run      ownRun
 	// readsAll is set during FindInOrder.
 	readsAll bool
+	// neverWaits is for MayMatch.
+	neverWaits bool
 }
 
 type amount struct{ tuples, bytes int }

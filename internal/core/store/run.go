@@ -39,6 +39,8 @@ type run struct {
 	capture uint64
 	// entries is nil once a stored run has left memory. Then pages has those that were read again.
 	entries []entry
+	// filter is nil in an order, and may leave memory too.
+	filter filter
 
 	// The rest belongs to the loop.
 	pages map[int][]entry
@@ -51,8 +53,11 @@ type run struct {
 }
 
 // newRun keeps entries, which are in order.
-func newRun(of stretch, entries []entry, pageSize int) *run {
+func newRun(fields indexed, of stretch, entries []entry, pageSize int) *run {
 	r := &run{stretch: of, entries: entries, count: len(entries), pageSize: pageSize}
+	if !fields.isOrdered() {
+		r.filter = newFilter(entries)
+	}
 	r.fences = make([]fence, (r.count+pageSize-1)/pageSize)
 	for p := range r.fences {
 		page := r.page(p)

@@ -50,6 +50,7 @@ func trimmed(entries []entry) []entry {
 
 // merge joins consecutive runs. It has its own copy of all that the loop may change, so it may run off the loop.
 type merge struct {
+	fields   indexed
 	inputs   []run
 	pageSize int
 	// Entries that are dead or end by head are left out. That is true of the disk only from this capture on.
@@ -59,7 +60,7 @@ type merge struct {
 // newMerge keeps every entry unless it prunes.
 func (x *index) newMerge(runs []*run, prunes bool) *merge {
 	s := x.bag.shard()
-	m := &merge{inputs: make([]run, len(runs)), pageSize: s.engine.tuning.pageEntries}
+	m := &merge{fields: x.fields, inputs: make([]run, len(runs)), pageSize: s.engine.tuning.pageEntries}
 	for i, r := range runs {
 		m.inputs[i] = *r
 		m.inputs[i].pages, m.inputs[i].dead = nil, nil
@@ -106,7 +107,7 @@ func (m *merge) result() *run {
 			next++
 		}
 	}
-	merged := newRun(whole, all, m.pageSize)
+	merged := newRun(m.fields, whole, all, m.pageSize)
 	merged.capture = capture
 	return merged
 }

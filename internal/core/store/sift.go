@@ -120,6 +120,9 @@ func (f *search) isStillThere(found *sifted, seq uint64) bool {
 // sift makes the reader wait for a round that begins at f.next.
 func (f *search) sift() {
 	b, r, s := f.bag, f.reader, &f.reader.sifting
+	if r.givesUp() {
+		return
+	}
 	if s.pieces == 0 {
 		s.pieces, s.width, s.scale = 1, 2*b.shard().engine.tuning.shortScan+1, 1
 	}

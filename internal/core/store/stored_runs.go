@@ -114,6 +114,9 @@ func (w *runWrite) apply(e *Engine) error {
 		value = appendPage(value[:0], r.page(p))
 		tables.add(edit{key: r.pageKey(w.pages, p), value: value})
 	}
+	if r.filter != nil {
+		tables.add(edit{key: r.filterKey(w.pages), value: mask(r.filter).encode()})
+	}
 	w.merged = r
 	return tables.ingest()
 }

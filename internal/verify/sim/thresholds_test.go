@@ -11,7 +11,7 @@ import (
 )
 
 func TestWithSmallThresholds(t *testing.T) {
-	runAgainWith(t, threshold.Variable, "TestSimulation|TestLoopsThatWorkAhead|TestAWorker.*|TestAJob.*|TestWatches|TestCappedBags|FuzzFrames", "-first=1001", "-seeds=12")
+	runAgainWith(t, threshold.Variable, "TestSimulation|TestLoopsThatWorkAhead|TestAWorker.*|TestAJob.*|TestWatches|TestCappedBags|TestIndexesAgreeWithAScan|FuzzFrames", "-first=1001", "-seeds=12")
 }
 
 func TestWithRestlessSpans(t *testing.T) {

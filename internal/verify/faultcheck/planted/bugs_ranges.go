@@ -34,13 +34,13 @@ var rangeBugs = []Bug{
 	},
 	{
 		Name:  "top-ends-after-one-band",
-		edits: []edit{{"internal/core/shard/leader/walks/top.go", "bandGrowth*t.blocks", "bandGrowth*t.blocks\nt.rest = tuple.NoNumber"}},
+		edits: []edit{{"internal/core/shard/leader/walks/top.go", "= band, rest, bandGrowth", "= band, tuple.NoNumber, bandGrowth"}},
 		test:  goTest{leaderTests, "TestTopAndRangesInADeepBag", "Not equal"},
 	},
 	{
-		Name:  "top-reads-the-bag-for-each-band",
-		edits: []edit{{"internal/core/store/extents.go", "bound < rank", "bound <= rank"}},
-		test:  goTest{storeTests, "TestABandIsNotCutAmongBlocksThatEveryBandReads", "Should be true"},
+		Name:  "top-looks-again-at-what-was-taken",
+		edits: []edit{{"internal/core/store/candidates.go", "r.dead.set(one.place, one.place+1)", ""}},
+		test:  goTest{storeTests, "TestTheBestThatHaveBeenTakenAreLookedAtOnce", "does not contain"},
 	},
 	{
 		Name:  "replicas-search-for-a-range",
@@ -53,9 +53,24 @@ var rangeBugs = []Bug{
 		test:  goTest{storeTests, "TestAMatchThatWasTakenAndSavedAfterSiftingIsNotFound", "Not equal"},
 	},
 	{
-		Name:  "joined-extents-lose-values",
-		edits: []edit{{"internal/core/store/extents.go", "joined.values.Including(last.values)", "joined.values"}},
+		Name:  "fence-loses-values",
+		edits: fenceLosesValues,
 		test:  goTest{storeTests, "TestAgainstModel", "Not equal"},
+	},
+	{
+		Name:  "fence-loses-values-in-the-simulation",
+		edits: fenceLosesValues,
+		test:  goTest{"./internal/verify/sim", "TestIndexesAgreeWithAScan", "an index"},
+	},
+	{
+		Name:  "entry-dies-with-a-mismatch",
+		edits: []edit{{"internal/core/store/candidates.go", " && f.missed == missed && ", " && "}},
+		test:  goTest{storeTests, "TestAgainstModel", "Not equal"},
+	},
+	{
+		Name:  "run-is-stored-before-its-removals",
+		edits: []edit{{"internal/core/store/stored_runs.go", "r.capture > b.shard().savedCapture", "false"}},
+		test:  goTest{storeTests, "TestAStoredRunHasTheTuplesThatACrashBringsBack", "Not equal"},
 	},
 	{
 		Name:  "walk-outlives-a-checkpoint",
@@ -64,7 +79,13 @@ var rangeBugs = []Bug{
 	},
 	{
 		Name:  "transfer-before-the-index",
-		edits: []edit{{"internal/core/store/succession.go", "len(c.nextPieces(1)) == 0", "true"}},
+		edits: []edit{{"internal/core/store/succession.go", "b.index(indexed(name.Fields)).hasCaughtUp()", "true"}},
 		test:  goTest{"./internal/core/cluster", "TestAPlannedTransferWaitsForTheSuccessorsIndexes", "is not less than"},
 	},
+}
+
+// fenceLosesValues hides the last key of each page of an index.
+var fenceLosesValues = []edit{
+	{"internal/core/store/run.go", "High: page[len(page)-1].key}", "High: page[max(len(page)-2, 0)].key}"},
+	{"internal/core/store/stored_runs.go", " || last.key != r.fences[p].keys.High", ""},
 }

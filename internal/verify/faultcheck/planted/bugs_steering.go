@@ -87,8 +87,8 @@ var steeringBugs = []Bug{
 		flags: []string{"--workloads=ladders"}, breaks: notLinearizable,
 	},
 	{
-		Name:  "joined-extents-lose-values-under-load",
-		edits: []edit{{"internal/core/store/extents.go", "joined.values.Including(last.values)", "joined.values"}},
+		Name:  "fence-loses-values-under-load",
+		edits: fenceLosesValues,
 		flags: []string{"--workloads=deep", "--ops=20000", "--small-thresholds", "--deep=2000"}, breaks: []verdict.Promise{verdict.TrueNone, verdict.Intact},
 	},
 	{
