@@ -67,7 +67,7 @@ func (x *index) willGrow() bool {
 	if !e.hasRoomToIndex() {
 		return x.building || e.indexWrites > 0
 	}
-	return x.building || e.indexBuilds > 0 && x.lag() > e.tuning.loopTuples
+	return x.building || e.indexBuilds > 0 && x.lag() > 0
 }
 
 // await makes r wait for the next round, if there is going to be one.
@@ -95,7 +95,7 @@ func (x *index) pieceTuples() int {
 func (x *index) extend() {
 	b, c, e := x.bag, x.contents, x.engine()
 	cores := e.tuning.indexCores - e.indexBuilds
-	if c.building || cores <= 0 || x.lag() <= e.tuning.loopTuples || !e.hasRoomToIndex() {
+	if c.building || cores <= 0 || x.lag() == 0 || !e.hasRoomToIndex() {
 		return
 	}
 	if !c.isSearched {

@@ -60,6 +60,10 @@ func (f *search) runSelective(visit visitor) {
 		}
 		s.waste += (int(f.missed-missed) - denseGap*int(f.matched-matched)) * int(b.scanCost())
 		s.waste = min(max(s.waste, 0), 4*int(b.shard().engine.tuning.shortScan)+1)
+		if f.wouldSift(s) && f.barren > 0 { // An index that is earned by now spares the sifting.
+			b.noteWaste(f.pattern, f.waste, start)
+			f.waste, helpers = waste{}, f.helpers(helpers[:0])
+		}
 	}
 	if f.next >= b.tail {
 		*s = sifting{}

@@ -8,8 +8,8 @@
 //
 // A bag is the tuples of one signature and priority in one area of one space, in order of
 // arrival. Each has a sequence number that is never reused in its bag. Numbers
-// and results are the same on every replica. Block boundaries, caches, extents and
-// indexes are local, and change only how long an answer takes.
+// and results are the same on every replica. Block boundaries, caches and indexes
+// (index.go) are local, and change only how long an answer takes.
 //
 // Pebble's files are checked for damage in the background (scrub.go), and compacted where
 // much has been deleted (sweep.go). room.go says what the store gives up as its disk fills, and
@@ -33,8 +33,9 @@
 //	                                         then its last block if that is small
 //	3 home space key                         a record
 //	4 home space bagID end                   a mask: 8-byte words, a bit for each removed slot of a block
-//	5 home space bagID fields                an index: start, end, tuples indexed, BagKey
-//	6 home space bagID fields partition end  postings: end less base, then 6 bytes for each
+//	5 home space bagID fields end            a run of an index: runMark, size and BagKey, start, entries, entries a page,
+//	                                         then for each page: lowest key, highest less that, lowest offset, end of the highest
+//	6 home space bagID fields end page       a page of its entries; after the last, a hash's filter in 8-byte words
 //	7 home space bagID end                   a digest: end less first, fields less one, then for each tuple
 //	                                         of a block, the 4-byte hash of each field but the first
 //	8 home space bagID end                   a block
@@ -56,9 +57,9 @@
 // that of all but the last, times 0x9e3779b1, plus the last's. A block has a digest
 // if that is at most a sixteenth of its size. A digest may list removed tuples too.
 //
-// A posting is the hash of some fields, and 30 bits that give, from base, where to
-// start in a block with that hash. Its top 14 bits are the partition, so a lookup
-// reads one short range of keys, in the bag's order.
+// An entry is its key less the last one's, a signed varint of twice its offset less the last one's plus
+// 1 if its span is over 1, and then that span. Release 0.5 had other keys of kinds 5 and 6, and each
+// release deletes the other's as it opens a shard.
 //
 // A snapshot is a series of chunks. Each has its number, in the first chunk the
 // size and value of key 1, then entries of kinds 2, 3, 4, 7, 8 and 9 (kind, size and

@@ -29,6 +29,9 @@ func (e *Engine) filterBytes() int64 { return e.tuning.indexBytes * 2 / 3 }
 const runOverhead = 192
 
 func (x *index) account() {
+	if x.released {
+		return
+	}
 	size := int64(indexOverhead)
 	if x.built() {
 		var now indexMemory

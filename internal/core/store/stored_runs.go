@@ -97,18 +97,20 @@ func (w *runWrite) apply(e *Engine) error {
 	if e.disk.measureRoom().short() { // The indexes of a wide bag's parts may all have been queued while there was room for one.
 		return syscall.ENOSPC
 	}
-	if err := w.readInputs(e.disk); err != nil {
+	replaces, err := w.readInputs(e.disk)
+	if err != nil {
 		e.fail(err)
 		return err
 	}
 	r, tables := w.result(), e.disk.newTables(&e.tuning)
-	replaced := func(prefix []byte) edit {
-		return edit{key: appendNumbers(slices.Clip(prefix), w.keptEnd+1), end: prefixEnd(prefix)}
+	if replaces { // A deletion brings on a compaction.
+		tables.add(w.replaced(w.records))
 	}
-	tables.add(replaced(w.records))
 	tables.add(edit{key: appendNumbers(slices.Clip(w.records), r.end), value: r.encode(w.bag)})
 	tables.cut(w.pages)
-	tables.add(replaced(w.pages))
+	if replaces {
+		tables.add(w.replaced(w.pages))
+	}
 	var value []byte
 	for p := range r.fences {
 		value = appendPage(value[:0], r.page(p))
@@ -121,7 +123,12 @@ func (w *runWrite) apply(e *Engine) error {
 	return tables.ingest()
 }
 
-func (w *runWrite) readInputs(d *disk) error {
+func (w *runWrite) replaced(prefix []byte) edit {
+	return edit{key: appendNumbers(slices.Clip(prefix), w.keptEnd+1), end: prefixEnd(prefix)}
+}
+
+// readInputs also reports whether the disk has any run that the write replaces.
+func (w *runWrite) readInputs(d *disk) (replaces bool, err error) {
 	v := d.newView()
 	defer v.close()
 	for i := range w.inputs {
@@ -133,13 +140,18 @@ func (w *runWrite) readInputs(d *disk) error {
 		for p := range r.fences {
 			page, err := r.readPage(v, w.pages, p)
 			if err != nil {
-				return err
+				return false, err
 			}
 			entries = append(entries, page...)
 		}
 		r.entries = entries
 	}
-	return nil
+	old := w.replaced(w.records)
+	err = v.scan(old.key, old.end, func(_, _ []byte) bool {
+		replaces = true
+		return false
+	})
+	return replaces, err
 }
 
 func (r *run) pageKey(prefix []byte, p int) []byte {
