@@ -49,6 +49,8 @@ type requests struct {
 	movedAt  time.Duration
 	// mustClaim is set once an ask has left slots idle. isDry lasts until idle slots get their jobs without a wait.
 	mustClaim, isDry bool
+	// mustAskAgain is set once an ask for jobs ahead has left slots idle. The shard may still have jobs for those.
+	mustAskAgain bool
 	// hasPlenty is set if the last ask for jobs ahead got them all.
 	hasPlenty bool
 }
@@ -76,6 +78,7 @@ func (p *Planner[J]) request(c *Conditions, now time.Duration) time.Duration {
 		if p.claim(ask.Needed); isDue {
 			p.send(Ask{}, now)
 		}
+	case !isDue && p.isWindingDown(c):
 	case ask.Needed == 0 && !isDue && (ask.Jobs < min(amounts.Batch, limits.BatchClaims) || amounts.InBursts && p.gathered > 0):
 	case p.gathered == 0:
 		p.askApart(ask, now)
@@ -94,6 +97,13 @@ func (p *Planner[J]) request(c *Conditions, now time.Duration) time.Duration {
 		return due // when a long job's successor is claimed
 	}
 	return Never
+}
+
+// isWindingDown reports whether the loop's last jobs are ending in a busy cluster. A whole fleet's do so at the full
+// rate of the campaign, and a request for each would swamp the servers. So their finishes gather as they did while
+// jobs were plenty, but for the very last. Idle slots lose nothing by that, since a claim already waits for them.
+func (p *Planner[J]) isWindingDown(c *Conditions) bool {
+	return p.isDry && p.claiming > 0 && p.idle < p.Slots && !c.IsStopped && p.gauge.IsQueueing()
 }
 
 // wanted returns what the loop would ask for now.
@@ -131,7 +141,7 @@ func (p *Planner[J]) asksFor(c *Conditions, ask Ask) bool {
 	switch {
 	case !p.hasShard || p.mustClaim && p.mayClaim(ask.Needed):
 		return false
-	case ask.IsAhead():
+	case ask.IsAhead() || p.mustAskAgain:
 		return true
 	default:
 		return p.gathered > 0 && p.overdue == 0 && !p.isOutOfOrder(c)
@@ -168,7 +178,7 @@ func (p *Planner[J]) sendTime(c *Conditions, amounts depth.Amounts) time.Duratio
 		return p.gatheredAt + max(stopLinger, p.gauge.Linger())
 	case p.hasReturns || c.IsFull:
 		return 0
-	case p.ask.Jobs > 0 || c.IsSending && (p.Slots > 1 || c.Queued > 0):
+	case p.isWindingDown(c), p.ask.Jobs > 0 || c.IsSending && (p.Slots > 1 || c.Queued > 0):
 		return p.gatheredAt + max(p.gauge.Linger(), 2*p.gauge.Latency(), leastAskLinger)
 	case len(p.stock) == 0 && p.idle > 0, !amounts.InBursts && (p.gathered >= amounts.Batch || len(p.stock) == 0):
 		return 0
@@ -197,7 +207,7 @@ func (p *Planner[J]) expect(ask Ask, now time.Duration) Ask {
 	if ask.Jobs > 0 {
 		p.asks++
 		ask.number, ask.MayLinger = p.asks, !p.isUrgent && p.gauge.MayLingerAtNode(ask.Needed > 0)
-		p.ask, p.askedAt = ask, now
+		p.ask, p.askedAt, p.mustAskAgain = ask, now, false
 	} else {
 		ask.MayLinger = !p.isUrgent && !p.hasReturns && p.gauge.MayLingerAtNode(false)
 	}
@@ -254,7 +264,10 @@ func (p *Planner[J]) Replied(r Reply, now time.Duration) {
 	case !ask.IsAhead():
 		p.ask, p.mustClaim, p.isDry = Ask{}, r.Granted < ask.Needed, r.Granted < ask.Needed
 	default:
-		p.ask, p.mustClaim = Ask{}, r.Granted < ask.Needed
+		// A claim would take the loop to any shard, and its finishes would then need a request for each.
+		isShort := r.Granted < ask.Needed
+		p.ask, p.mustAskAgain = Ask{}, isShort && p.Slots > 1 && !r.IsDiverted
+		p.mustClaim, p.isDry = isShort && !p.mustAskAgain, p.isDry || p.mustAskAgain
 		if r.Granted > 0 || !r.IsDiverted {
 			p.hasPlenty = r.Granted == ask.Jobs
 			p.gauge.Grant(ask.Jobs-ask.Needed, max(r.Granted-ask.Needed, 0), now)

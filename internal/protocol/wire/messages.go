@@ -333,7 +333,7 @@ type Lease struct {
 	// job is then charged a loss in place of a try.
 	Shared bool `msg:"shared,omitempty"`
 	// Ahead, in an OpSettle, asks for jobs that the worker cannot start yet. They are granted
-	// only while no taker waits and free jobs outnumber claimed ones.
+	// only while no taker waits and free jobs outnumber those that other workers will soon want.
 	Ahead bool `msg:"ahead,omitempty"`
 	// MaxAgeMillis ends the claim even if its worker is connected. 0 is never.
 	MaxAgeMillis uint64 `msg:"max_age_ms,omitempty"`

@@ -37,6 +37,8 @@ type verdict struct {
 	isLastLook   bool
 	// hasSeenOthers is set if the space had open jobs before the last probe.
 	hasSeenOthers bool
+	// number counts the room's verdicts up to this one, and lookedAfter those that had started when its last probe began.
+	number, lookedAfter uint64
 }
 
 type judgedStage struct {
@@ -82,6 +84,8 @@ func (o *verdict) Start() {
 		o.findOtherNumbers(o.pronounceLeft)
 		return
 	}
+	o.room.verdicts++
+	o.number, o.judged = o.room.verdicts, o
 	o.patientUntil = o.Gateway.Env.Now() + time.Duration(o.Judging.FirstJobMillis)*time.Millisecond
 	o.awaitQuiet()
 	// This early reading only saves the probes that would have lacked a linked stage.
@@ -95,13 +99,13 @@ func (o *verdict) Start() {
 
 func (o *verdict) awaitQuiet() {
 	o.hasNewStage, o.hasNews, o.isLastLook = false, false, o.Gateway.Env.Now() >= o.patientUntil
+	o.lookedAfter = o.room.verdicts
 	for _, s := range o.stages {
 		s.hadBegun = s.past == wire.PastSome
 	}
 	o.room.prober.Join(&o.seat, o.scope, probes.ForWork, func(outcome *command.Outcome) {
 		switch outcome.Status {
 		case command.None:
-			o.wakeOthers()
 			o.examine()
 		case command.Done:
 			o.noteWork(func() { o.pauseForWork(o.awaitQuiet) })
@@ -244,6 +248,7 @@ func (o *verdict) judge(left []byte) {
 	empty := slices.DeleteFunc(slices.Clone(o.stages), func(s *judgedStage) bool { return !isUnbegun(s) || !s.isNamed })
 	unknown := slices.IndexFunc(empty, func(s *judgedStage) bool { return s.past == wire.PastUnknown })
 	hasParked := slices.ContainsFunc(o.stages, func(s *judgedStage) bool { return s.parked > 0 })
+	defer o.wakeOthers()
 	switch {
 	case o.hasNewMarks():
 		o.awaitQuiet()
@@ -307,6 +312,7 @@ func (o *verdict) pronounce(ending, format string, args ...any) {
 		v.Message += ": " + v.ParkedStages
 	}
 	o.Reply(&wire.Reply{Verdict: v})
+	o.tellOthers(v)
 }
 
 // linkStage records the earlier stages of a worker's pattern, on each home of its bags.

@@ -28,6 +28,8 @@ type Room struct {
 	earlyPollsUntil time.Duration
 	// pauses has the waits that have found work, by their stages.
 	pauses map[kernel.QueryKey]*list.List
+	// verdicts counts those that have started.
+	verdicts uint64
 }
 
 // New returns the room of one gateway.
@@ -58,6 +60,8 @@ type wait struct {
 	// pause is the last that it has asked for, and paused is nil unless that is still under way.
 	pause  time.Duration
 	paused *pause
+	// judged is the verdict that it is part of, or nil.
+	judged *verdict
 }
 
 func (o *wait) Validate(p *kernel.Preparer) error {

@@ -8,13 +8,41 @@ import (
 	"github.com/shardline/shardline/internal/core/store"
 )
 
-// A worker may claim jobs that it cannot start yet only while free jobs outnumber claimed ones.
+// A worker may claim jobs that it cannot start yet only while free jobs outnumber those that other workers will soon want.
+// That is one for each claimed job, or if it is less, as many as the shard has lately handed out in a second. A fleet that
+// gets nothing ahead needs a request for each job, so it must not be left like that for a whole round of long jobs.
 // A taker blocks only when no match is free, so this never keeps a job from one that waits.
 // Only the free jobs of the highest priority count, so that a few urgent ones go to workers that are free.
 // Where the leader cannot count cheaply, it counts too few free jobs or too many claimed ones.
 
 // recountEvery is how often a census that has reached the end of its bag may start again.
 const recountEvery = 100 * time.Millisecond
+
+// However slowly jobs are claimed, leastWanted are kept for other workers, if so many hold one.
+const leastWanted, demandPeriod = 64, time.Second
+
+// demand counts the jobs that a shard has handed out in the present period, and in the one before.
+type demand struct {
+	period          time.Duration
+	current, before int
+}
+
+func (d *demand) note(jobs int, now time.Duration) {
+	switch period := now / demandPeriod; period - d.period {
+	case 0:
+		d.current += jobs
+	case 1:
+		*d = demand{period: period, current: jobs, before: d.current}
+	default:
+		*d = demand{period: period, current: jobs}
+	}
+}
+
+// soon returns the most jobs that workers are expected to want within a period.
+func (d *demand) soon(now time.Duration) int {
+	d.note(0, now)
+	return max(d.current, d.before, leastWanted)
+}
 
 // census is a lower bound on the matches of a selective pattern in one bag.
 type census struct {
@@ -52,13 +80,15 @@ func (l *Leader) allowance(c *Call, g *group, budget *int) int {
 	}
 	reserved := l.reservations.bags[bag].tuples
 	claimed += reserved
-	free := l.countMatches(g, bag, claimed+reserved+2*c.want, budget) - reserved
-	if free-claimed < 2*c.want {
+	soon := l.demand.soon(l.Now())
+	free := l.countMatches(g, bag, min(claimed, soon)+reserved+2*c.want, budget) - reserved
+	if free-min(claimed, soon) < 2*c.want {
 		claimed -= l.countInForce(c.settle().Claims, bag) // c ends these before it claims
 	}
 	if bag.Priority() > 0 && l.IsSpread(bag.Plain()) {
 		claimed = max(claimed, 1) // The worker is busy with a job of some shard.
 	}
+	claimed = min(claimed, soon)
 	// Each job that is granted narrows the lead by two.
 	return min(c.want, max(0, free-claimed+1)/2)
 }

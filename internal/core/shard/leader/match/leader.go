@@ -20,6 +20,7 @@ type Leader struct {
 	preSearches  preSearches
 	lastRead     lastRead
 	urgencies    urgencies
+	demand       demand
 	progress     progress
 	shipments    shipments
 	expecting    expecting

@@ -230,7 +230,9 @@ func (l *Leader) countWakeUp(c *Call) {
 var standInTuples = threshold.Of[uint64](math.MaxUint64, 2)
 
 func (l *Leader) pick(c *Call, held *Reservation) {
-	c.held = held
+	if c.held = held; c.Lease != nil {
+		l.demand.note(held.count, l.Now())
+	}
 	if g := held.group; !held.bag.Is(g.Space, g.Area.At(held.bag.Priority()), g.signature) {
 		g.signature = held.bag.Signature()
 	}
