@@ -25,8 +25,8 @@ var errNoTurn = errors.New("the handshake got no turn in time")
 type handshakeQueues struct{ peers, web, returning, newcomers *handshakeQueue }
 
 func newHandshakeQueues(cores func() float64) handshakeQueues {
-	paced := func() *handshakeQueue { return newHandshakeQueue(newHandshakePace(cores, processorTime).wait) }
-	return handshakeQueues{peers: newHandshakeQueue(unpaced), web: paced(), returning: newHandshakeQueue(unpaced), newcomers: paced()}
+	paced := func() *handshakeQueue { return newHandshakeQueue(&handshakePace{cores: cores}) }
+	return handshakeQueues{peers: newHandshakeQueue(nil), web: paced(), returning: newHandshakeQueue(nil), newcomers: paced()}
 }
 
 func (qs *handshakeQueues) queueFor(hello *tls.ClientHelloInfo) *handshakeQueue {
@@ -47,14 +47,12 @@ func (qs *handshakeQueues) queueFor(hello *tls.ClientHelloInfo) *handshakeQueue 
 type handshakeQueue struct {
 	waiting atomic.Int32
 	turns   *semaphore.Weighted
-	pace    func(context.Context) error
+	pace    *handshakePace
 }
 
-func newHandshakeQueue(pace func(context.Context) error) *handshakeQueue {
+func newHandshakeQueue(pace *handshakePace) *handshakeQueue {
 	return &handshakeQueue{turns: semaphore.NewWeighted(int64(parallelism())), pace: pace}
 }
-
-func unpaced(context.Context) error { return nil }
 
 // await returns when a handshake may begin. Those whose clients have gone, or are about to, use none of the pace.
 func (q *handshakeQueue) await(ctx context.Context, isAbandoned func() bool) (endTurn func(), err error) {
@@ -63,11 +61,15 @@ func (q *handshakeQueue) await(ctx context.Context, isAbandoned func() bool) (en
 	if q.waiting.Add(1) > maxWaitingHandshakes || q.turns.Acquire(ctx, 1) != nil {
 		return func() {}, errNoTurn
 	}
-	endTurn = sync.OnceFunc(func() { q.turns.Release(1) })
-	if isAbandoned() || time.Since(began) > limits.HandshakeTime {
-		return endTurn, errNoTurn
+	if q.pace.wait(ctx); ctx.Err() != nil || isAbandoned() || time.Since(began) > limits.HandshakeTime {
+		q.turns.Release(1)
+		return func() {}, errNoTurn
 	}
-	return endTurn, q.pace(ctx)
+	began = time.Now()
+	return sync.OnceFunc(func() {
+		q.pace.charge(time.Since(began))
+		q.turns.Release(1)
+	}), nil
 }
 
 // handshake holds a turn only from reading the client's hello to answering it. That

@@ -5,58 +5,53 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
+	"github.com/shardline/shardline/internal/sys/pace"
 )
 
-// journal/crowds.md has the measurements behind these.
+// A handshake takes its processor time from the running work whenever it runs, so putting it off saves that work nothing,
+// and leaves a whole machine idle. The pace therefore only keeps a crowd from taking most of the cores at once. Each
+// handshake is charged the time that it really took, which grows by itself when the cores have other work.
+// journal/crowds.md has the measurements.
 const (
-	// Even a node with no time to spare begins handshakesPerCore TLS handshakes a second for each of its cores.
-	handshakesPerCore = 110
-	// It may save up savedSeconds of those, so that only a crowd waits.
-	savedSeconds = 2
-	// It begins handshakesPerSpareCore more for each core by which it uses less than usableShare of them.
-	handshakesPerSpareCore, usableShare = 1800, 0.4
-	usageSampleGap                      = 250 * time.Millisecond
+	// Handshakes may take handshakeShare of the node's cores, and save that up for savedTime, so that only a crowd waits.
+	handshakeShare, savedTime = 1.0 / 3, 2 * time.Second
+	// longestCharge keeps a pause of the whole process from counting as a handshake's cost.
+	longestCharge = 20 * time.Millisecond
 )
 
-// handshakePace spreads out handshakes on a node whose cores have other work. Any goroutine may use it.
+// handshakePace spreads out handshakes. Any goroutine may use it, and a nil one lets all pass.
 type handshakePace struct {
-	cores         func() float64
-	processorTime func() time.Duration
-	limiter       *rate.Limiter
+	cores func() float64
 
-	mu        sync.Mutex
-	sampledAt time.Time
-	used      time.Duration
+	mu sync.Mutex
+	// paidAt is when the handshakes so far will have been within their share.
+	paidAt time.Time
 }
 
-func newHandshakePace(cores func() float64, processorTime func() time.Duration) *handshakePace {
-	least := handshakesPerCore * cores()
-	return &handshakePace{
-		cores: cores, processorTime: processorTime, limiter: rate.NewLimiter(rate.Limit(least), savedHandshakes(least)),
-		sampledAt: time.Now(), used: processorTime(),
-	}
-}
-
-func savedHandshakes(perSecond float64) int { return max(int(savedSeconds*perSecond), 1) }
-
-func (p *handshakePace) wait(ctx context.Context) error {
-	p.followUsage()
-	return p.limiter.Wait(ctx)
-}
-
-func (p *handshakePace) followUsage() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	passed := time.Since(p.sampledAt)
-	if passed < usageSampleGap {
+// wait returns once the next handshake may begin, or ctx has ended.
+func (p *handshakePace) wait(ctx context.Context) {
+	if p == nil {
 		return
 	}
-	cores, used := p.cores(), p.processorTime()
-	least, spareCores := handshakesPerCore*cores, max(usableShare*cores-float64(used-p.used)/float64(passed), 0)
-	p.sampledAt, p.used = time.Now(), used
-	p.limiter.SetLimit(rate.Limit(least + handshakesPerSpareCore*spareCores))
-	p.limiter.SetBurst(savedHandshakes(least))
+	p.mu.Lock()
+	owed := time.Until(p.paidAt)
+	p.mu.Unlock()
+	if owed > 0 {
+		pace.Sleep(ctx, owed)
+	}
+}
+
+func (p *handshakePace) charge(took time.Duration) {
+	if p == nil {
+		return
+	}
+	cost := time.Duration(float64(min(took, longestCharge)) / (handshakeShare * p.cores()))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if oldest := time.Now().Add(-savedTime); p.paidAt.Before(oldest) {
+		p.paidAt = oldest
+	}
+	p.paidAt = p.paidAt.Add(cost)
 }
 
 // coreShare is the node's part of its machine's cores.

@@ -18,8 +18,8 @@ const (
 	firstJobWait = 30 * time.Second
 	// joblessPause is how often a loop that stays beyond that asks again.
 	joblessPause = time.Second
-	// firstClaimWait is how long a loop gives its own claims before it asks for the verdict.
-	firstClaimWait = 100 * time.Millisecond
+	// A loop gives its own claims firstClaimWait, and firstClaimTrips round trips of up to longestTrip, before it asks for the verdict.
+	firstClaimWait, firstClaimTrips, longestTrip = 100 * time.Millisecond, 4, 500 * time.Millisecond
 	// noneLeftWait bounds a library's search for jobs with the other kind of number, whose shards may be down.
 	noneLeftWait = 2 * time.Second
 )
@@ -113,7 +113,7 @@ func (l *loop) linkStages(ctx context.Context, claim *wire.Request) (err error) 
 // awaitDone returns once the loop's campaign has begun and ended, whatever the cluster's trouble.
 func (l *loop) awaitDone(ctx context.Context) error {
 	firstJobsBy := time.Now().Add(firstJobWait)
-	if pace.Sleep(l.unclaimed, firstClaimWait) {
+	if l.getsNoFirstJob() {
 		l.noteIfBegun(l.unclaimed)
 	}
 	for {
@@ -131,6 +131,14 @@ func (l *loop) awaitDone(ctx context.Context) error {
 		}
 		firstJobsBy = time.Now().Add(firstJobWait)
 	}
+}
+
+// getsNoFirstJob waits for the loop's first claim, and for longer if the cluster is slow. The questions that
+// follow otherwise go to every shard, and a booting fleet that asked them all would slow the cluster further.
+func (l *loop) getsNoFirstJob() bool {
+	began := clock()
+	_, _ = l.space.Session.SpaceID(l.unclaimed, l.space.Name) // The claim meets any error too.
+	return pace.Sleep(l.unclaimed, firstClaimWait+firstClaimTrips*min(clock()-began, longestTrip))
 }
 
 // awaitVerdict asks again at the loop's first claim, which proves that its stage has begun.

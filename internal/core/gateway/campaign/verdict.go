@@ -88,7 +88,11 @@ func (o *verdict) Start() {
 	o.number, o.judged = o.room.verdicts, o
 	o.patientUntil = o.Gateway.Env.Now() + time.Duration(o.Judging.FirstJobMillis)*time.Millisecond
 	o.awaitQuiet()
-	// This early reading only saves the probes that would have lacked a linked stage.
+	// This early reading only saves the probes that would have lacked a linked stage. It is not worth a call to
+	// every shard while others are finding work, as they are for each machine of a fleet that boots.
+	if o.room.pauses[o.scope.Key()] != nil {
+		return
+	}
 	o.readMarks(func() {
 		if o.hasNewStage && o.seat.IsTaken() {
 			o.seat.Leave()
