@@ -19,20 +19,21 @@ import (
 
 const testCores = 4
 
-// greetCrowd queues a crowd at a node that has other work for some of its cores. It returns how many got a turn, and by when.
-func greetCrowd(t *testing.T, crowd int, busyCores time.Duration, isAbandoned func() bool) (greeted int, took time.Duration) {
+// greetCrowd queues a crowd whose handshakes each take so long. It returns how many got a turn, and by when.
+func greetCrowd(t *testing.T, crowd int, cost time.Duration, isAbandoned func() bool) (greeted int, took time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
-		pace := newHandshakePace(func() float64 { return testCores }, func() time.Duration { return busyCores * time.Since(began) })
-		queue := newHandshakeQueue(pace.wait)
+		queue := newHandshakeQueue(&handshakePace{cores: func() float64 { return 1 }})
 		var all sync.WaitGroup
 		var count atomic.Int32
 		for range crowd {
 			all.Go(func() {
 				endTurn, err := queue.await(t.Context(), isAbandoned)
-				if endTurn(); err == nil {
+				if err == nil {
 					count.Add(1)
+					time.Sleep(cost)
 				}
+				endTurn()
 			})
 		}
 		all.Wait()
@@ -41,28 +42,36 @@ func greetCrowd(t *testing.T, crowd int, busyCores time.Duration, isAbandoned fu
 	return greeted, took
 }
 
-func TestHandshakesKeepAPaceThatFollowsTheSpareCores(t *testing.T) {
-	const least, saved = handshakesPerCore * testCores, savedSeconds * handshakesPerCore * testCores
+func TestHandshakesKeepToTheirShareOfTheCores(t *testing.T) {
 	stays := func() bool { return false }
-	_, took := greetCrowd(t, saved, testCores, stays)
-	require.Zero(t, took)
+	for _, cost := range []time.Duration{500 * time.Microsecond, 5 * time.Millisecond} {
+		perSecond := int(handshakeShare * float64(time.Second) / float64(cost))
+		_, took := greetCrowd(t, 2*perSecond, cost, stays)
+		require.LessOrEqual(t, took, time.Duration(2*perSecond)*cost, "a small crowd waits for no pace")
 
-	greeted, took := greetCrowd(t, saved+8*least, testCores, stays)
-	require.Equal(t, saved+8*least, greeted)
-	require.InDelta(t, 8, took.Seconds(), 0.1)
+		greeted, took := greetCrowd(t, 10*perSecond, cost, stays)
+		require.Equal(t, 10*perSecond, greeted)
+		require.InDelta(t, 8, took.Seconds(), 0.2)
+	}
+}
 
-	_, took = greetCrowd(t, saved+8*least, 0, stays)
-	require.Less(t, took, 2*time.Second)
+func TestAPauseDuringAHandshakeDelaysNoLaterOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pace, began := &handshakePace{cores: func() float64 { return 1 }}, time.Now()
+		pace.charge(time.Minute)
+		pace.wait(t.Context())
+		require.Zero(t, time.Since(began))
+	})
 }
 
 func TestHandshakesThatWereAbandonedUseNoneOfThePace(t *testing.T) {
-	greeted, took := greetCrowd(t, 5000, testCores, func() bool { return true })
+	greeted, took := greetCrowd(t, 5000, time.Millisecond, func() bool { return true })
 	require.Zero(t, greeted)
 	require.Zero(t, took)
 }
 
 func TestAnEndlessCrowdIsTurnedAwayInTime(t *testing.T) {
-	greeted, took := greetCrowd(t, 2*maxStrangers, testCores, func() bool { return false })
+	greeted, took := greetCrowd(t, 2*maxStrangers, time.Millisecond, func() bool { return false })
 	require.Less(t, greeted, maxStrangers)
 	require.Less(t, took, limits.HandshakeTime+time.Second)
 }
