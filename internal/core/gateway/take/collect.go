@@ -12,7 +12,10 @@ import (
 // serves collectors gives every other turn to the shards that its own node leads. Those show how fast
 // a shard fills. A far shard that yields much less has collectors of its own, and rests.
 //
-// All of this holds only while matches keep coming. Otherwise the pool asks every shard as usual.
+// A take gets one batch from one shard, and some shards may fill far faster than the others. If all had equal turns, those
+// would fall behind for as long as the others have a trickle. So every other turn goes to the shards that have a backlog.
+//
+// The rest holds only while matches keep coming. Otherwise the pool asks every shard as usual.
 
 const (
 	// Matches keep coming while no gap between them is longer than flowGap.
@@ -36,6 +39,9 @@ type collection struct {
 	// near are the stocked shards that this node leads, and nearsTurn says that one of them is next.
 	near      []*source
 	nearsTurn bool
+	// behind are the stocked shards that have a backlog, and take their turns before those.
+	behind      []*source
+	behindsTurn bool
 	// resting are stocked too, in about the order of their source.restUntil.
 	resting []*source
 	// nearYield counts the tuples taken from near shards, the last of them at nearAt.
@@ -65,6 +71,9 @@ func (p *reservationPool) expectsMatch() bool {
 	return p.collection.flow >= steadyFlow && p.keepsComing(p.collection.flowAt)
 }
 
+// leavesBacklog reports whether a take has left its shard with another such batch, and one that is worth a request.
+func leavesBacklog(taken, left uint64) bool { return left >= max(taken, leastEvidence) }
+
 // noteYield tells a collector's pool how many tuples it took from a shard, and how many it left.
 func (t *openTake) noteYield(shard uint32, taken, left uint64) {
 	if !t.collects() {
@@ -75,6 +84,10 @@ func (t *openTake) noteYield(shard uint32, taken, left uint64) {
 		return
 	}
 	c, s, now := &p.collection, p.sources[shard], t.Gateway.Env.Now()
+	if s.hasBacklog != leavesBacklog(taken, left) {
+		s.hasBacklog = !s.hasBacklog
+		p.restock(s)
+	}
 	if t.Gateway.Links.Leads(shard) {
 		c.nearYield, c.nearAt = c.nearYield+taken, now
 		return
@@ -83,10 +96,15 @@ func (t *openTake) noteYield(shard uint32, taken, left uint64) {
 	s.nearYield = c.nearYield
 	if expected >= leastEvidence && (taken+left)*restShare < expected {
 		s.restUntil = now + restTime
-		if s.isStocked {
-			p.unstock(s)
-			p.stock(s)
-		}
+		p.restock(s)
+	}
+}
+
+// restock moves a stocked shard to the list that it now belongs on.
+func (p *reservationPool) restock(s *source) {
+	if s.isStocked {
+		p.unstock(s)
+		p.stock(s)
 	}
 }
 

@@ -378,7 +378,7 @@ func (t *openTake) decide(attempt wire.Attempt, asked command.Command) {
 }
 
 // hint suggests the first attempt of the client's next take, after one on this shard.
-// A batch that was not filled has emptied the shard. Its taker would stay there for the few tuples
+// A batch that was not filled has emptied the shard, unless it leaves a backlog. Its taker would stay there for the few tuples
 // that arrive meanwhile, while the other shards fill up.
 func (t *openTake) hint(shard uint32, a *command.Answer) *wire.Attempt {
 	if t.stock != nil {
@@ -387,7 +387,7 @@ func (t *openTake) hint(shard uint32, a *command.Answer) *wire.Attempt {
 		}
 	}
 	filled := a.Outcome.Count >= uint64(t.Max) || len(a.Outcome.Tuples) >= limits.BatchBytes/2
-	if a.Stock == 0 || !filled || t.Name != "" {
+	if a.Stock == 0 || !filled && !leavesBacklog(a.Outcome.Count, a.Stock) || t.Name != "" {
 		return nil
 	}
 	return &wire.Attempt{Number: 1, Shard: shard}

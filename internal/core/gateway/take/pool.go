@@ -72,6 +72,8 @@ type source struct {
 	// nearYield is the collection's when a collector last took from this shard.
 	nearYield uint64
 	restUntil time.Duration
+	// hasBacklog is set if a collector's last take from this shard left one.
+	hasBacklog bool
 }
 
 type ask struct {
@@ -194,7 +196,7 @@ func (p *reservationPool) leave(t *openTake) {
 // pump asks the stocked shards in turn until every taker has an ask that stands for it.
 func (p *reservationPool) pump() {
 	p.endRests()
-	for p.takers.Len() > p.fresh && len(p.stocked)+len(p.collection.near) > 0 {
+	for p.takers.Len() > p.fresh && len(p.stocked)+len(p.collection.near)+len(p.collection.behind) > 0 {
 		s := p.nextStocked()
 		if s.pending < s.window {
 			p.ask(s)
@@ -209,11 +211,13 @@ func (p *reservationPool) pump() {
 	}
 }
 
-// nextStocked takes a shard off one of the lists, which are not both empty.
+// nextStocked takes a shard off one of the lists, which are not all empty.
 func (p *reservationPool) nextStocked() *source {
 	c, queue := &p.collection, &p.stocked
-	c.nearsTurn = !c.nearsTurn
-	if len(p.stocked) == 0 || c.nearsTurn && len(c.near) > 0 {
+	c.behindsTurn = !c.behindsTurn
+	if len(c.behind) > 0 && (c.behindsTurn || len(p.stocked)+len(c.near) == 0) {
+		queue = &c.behind
+	} else if c.nearsTurn = !c.nearsTurn; len(p.stocked) == 0 || c.nearsTurn && len(c.near) > 0 {
 		queue = &c.near
 	}
 	s := (*queue)[0]
@@ -224,6 +228,8 @@ func (p *reservationPool) nextStocked() *source {
 func (p *reservationPool) stock(s *source) {
 	switch c := &p.collection; {
 	case s.isStocked:
+	case s.hasBacklog:
+		c.behind = append(c.behind, s)
 	case c.active && p.room.Links.Leads(s.shard):
 		c.near = append(c.near, s)
 	case p.room.Env.Now() < s.restUntil:
@@ -239,7 +245,7 @@ func (p *reservationPool) unstock(s *source) {
 		return
 	}
 	s.isStocked = false
-	for _, queue := range [...]*[]*source{&p.stocked, &p.collection.near, &p.collection.resting} {
+	for _, queue := range [...]*[]*source{&p.stocked, &p.collection.near, &p.collection.behind, &p.collection.resting} {
 		*queue = slices.DeleteFunc(*queue, func(other *source) bool { return other == s })
 	}
 }
