@@ -133,6 +133,20 @@ type Taker struct {
 	IsSlow      bool
 }
 
+// Doubt ranks the workers that suit a job. It is 0 if nothing speaks against this one.
+func (t Taker) Doubt(job *Job) int {
+	switch {
+	case t.IsSlow || t.Worker == job.Copier:
+		return 3
+	case !t.HasFinished:
+		return 2
+	case t.SharesHost:
+		return 1
+	default:
+		return 0
+	}
+}
+
 // Suits reports whether a worker should run the copy of a job that has waited this long for one. A job is
 // choosy at first, since a better worker may be idle at another gateway, or become so.
 func (l Limits) Suits(job *Job, taker Taker, waitedMillis uint64) bool {

@@ -6,6 +6,7 @@ package scout
 import (
 	"container/list"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	linger = 10 * time.Second
 	// One job is shown to at most takersPerJob takers at a time, and one turn makes at most looksPerTurn such comparisons.
 	takersPerJob, looksPerTurn = 64, 16384
+	// A job that has waited suits nearly any taker, but a copy on a sick machine holds up the whole fleet. So it picks among choicesPerJob.
+	choicesPerJob = 4
 )
 
 // Gateway is what scouts need of theirs.
@@ -246,19 +249,22 @@ func (s *scout) offerSoon() {
 	}
 }
 
-// offer gives each job to the first taker that suits it, and returns how many it has given. The takers that do not go to the back.
+// offer gives each job to the best of the first few takers that suit it, and returns how many it has given. The others go to the back.
 func (s *scout) offer() (offered int) {
 	offers, looks, now := s.offers, 0, s.gateway.Now()
 	s.offers = nil
 	for _, o := range offers {
 		var chosen Taker
-		for left := min(s.takers.Len(), takersPerJob); left > 0 && chosen == nil && looks < looksPerTurn; left, looks = left-1, looks+1 {
+		choices, leastDoubt := 0, math.MaxInt
+		for left := min(s.takers.Len(), takersPerJob); left > 0 && leastDoubt > 0 && choices < choicesPerJob && looks < looksPerTurn; left, looks = left-1, looks+1 {
 			taker := s.takers.Front().Value.(Taker)
 			s.takers.MoveToBack(s.takers.Front())
 			w := taker.Worker()
 			seen := straggler.Taker{Worker: w.ID, SharesHost: w.Host == o.host, HasFinished: w.HasFinished, IsSlow: s.slow[w.ID]}
 			if s.limits.Suits(&o.Job, seen, uint64((now-o.foundAt).Milliseconds())) && taker.IsIdle() {
-				chosen = taker
+				if choices++; seen.Doubt(&o.Job) < leastDoubt {
+					chosen, leastDoubt = taker, seen.Doubt(&o.Job)
+				}
 			}
 		}
 		if chosen == nil {
