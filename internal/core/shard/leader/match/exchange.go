@@ -2,6 +2,7 @@ package match
 
 import (
 	"cmp"
+	"container/heap"
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -102,19 +103,32 @@ type place struct {
 	seq uint64
 }
 
-// order is negative if a is to be taken before b. Bags of one priority have no order.
-func (l *Leader) order(a, b place) int {
-	if a.bag != b.bag {
+// rank orders places: the lower is taken first. Bags of one priority have no order, so their ranks compare only by priority.
+type rank struct {
+	place
+	isReturned bool
+}
+
+func (l *Leader) rankOf(p place) rank {
+	span, ok := l.Machine.Returned.Next(p.bag, p.seq)
+	return rank{p, ok && span.First <= p.seq}
+}
+
+func (a rank) compare(b rank) int {
+	switch {
+	case a.bag != b.bag:
 		return cmp.Compare(b.bag.Priority(), a.bag.Priority())
-	}
-	rank := func(p place) int {
-		if span, ok := l.Machine.Returned.Next(p.bag, p.seq); ok && span.First <= p.seq {
-			return 0
-		}
+	case a.isReturned == b.isReturned:
+		return cmp.Compare(a.seq, b.seq)
+	case a.isReturned:
+		return -1
+	default:
 		return 1
 	}
-	return cmp.Or(rank(a)-rank(b), cmp.Compare(a.seq, b.seq))
 }
+
+// order is negative if a is to be taken before b.
+func (l *Leader) order(a, b place) int { return l.rankOf(a).compare(l.rankOf(b)) }
 
 // last is the place of the reservation's last tuple, or of the one that it has been promised.
 func (r *Reservation) last() place {
@@ -124,41 +138,52 @@ func (r *Reservation) last() place {
 	return place{r.bag, r.spans[len(r.spans)-1].End - 1}
 }
 
-// offersAhead returns the offers whose matches held should have, the foremost first. All are of one bag, as a batch is.
+// offersAhead returns the offers whose matches held should have. A further part of a batch cannot change its priority.
 func (l *Leader) offersAhead(held *Reservation) []*Reservation {
+	return l.offersBefore(held.group, held.last(), max(held.count, 1), held.bytesBefore > 0)
+}
+
+// offersBefore returns the foremost offers that hold a match of g which is ahead of a place, in order. All are of one bag, as a batch is.
+// When a fleet runs out of jobs, a shard has hundreds of offers at each take. So this neither sorts them all, nor reads all their tuples.
+func (l *Leader) offersBefore(g *group, p place, most int, onlyItsBag bool) (ahead []*Reservation) {
 	if len(l.reservations.offers) == 0 {
 		return nil
 	}
-	ahead := l.offersBefore(held.group, held.last(), held.count <= 1 && held.bytesBefore == 0)
-	if held.bytesBefore > 0 { // a further part of a batch cannot change its priority
-		ahead = slices.DeleteFunc(ahead, func(offered *Reservation) bool { return offered.bag != held.bag })
-	}
-	if len(ahead) == 0 {
-		return nil
-	}
-	slices.SortFunc(ahead, l.compareOffers)
-	bag := ahead[0].bag
-	ahead = slices.DeleteFunc(ahead, func(offered *Reservation) bool { return offered.bag != bag })
-	return ahead[:min(len(ahead), max(held.count, 1))]
-}
-
-func (l *Leader) compareOffers(a, b *Reservation) int {
-	return cmp.Or(l.order(a.last(), b.last()), cmp.Compare(a.bag, b.bag))
-}
-
-// offersBefore returns, in no order, the offers that hold a match of g which is ahead of a place.
-// Asking only for the foremost saves reading most of the others' tuples.
-func (l *Leader) offersBefore(g *group, p place, onlyForemost bool) (ahead []*Reservation) {
+	before, last := l.reservations.ranked[:0], l.rankOf(p)
 	for _, offered := range l.reservations.offers {
-		switch {
-		case offered.count != 1 || offered.isFirm || l.order(offered.last(), p) >= 0:
-		case onlyForemost && len(ahead) > 0:
-			if l.compareOffers(offered, ahead[0]) < 0 && l.holdsMatch(offered, g) {
-				ahead[0] = offered
+		if offered.count == 1 && !offered.isFirm && (!onlyItsBag || offered.bag == p.bag) {
+			if r := l.rankOf(offered.last()); r.compare(last) < 0 {
+				before = append(before, rankedOffer{r, offered})
 			}
-		case l.holdsMatch(offered, g):
+		}
+	}
+	l.reservations.ranked = before
+	defer clear(before)
+	for heap.Init(&before); len(before) > 0 && len(ahead) < most; heap.Pop(&before) {
+		if offered := before[0].offer; (len(ahead) == 0 || offered.bag == ahead[0].bag) && l.holdsMatch(offered, g) {
 			ahead = append(ahead, offered)
 		}
 	}
 	return ahead
+}
+
+type rankedOffer struct {
+	rank
+	offer *Reservation
+}
+
+// rankedOffers is a heap whose first is the foremost. It is only ever popped.
+type rankedOffers []rankedOffer
+
+func (h *rankedOffers) Len() int      { return len(*h) }
+func (h *rankedOffers) Swap(i, j int) { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
+func (h *rankedOffers) Push(any)      { panic("offers are not pushed") }
+func (h *rankedOffers) Pop() any      { *h = (*h)[:len(*h)-1]; return nil }
+
+func (h *rankedOffers) Less(i, j int) bool {
+	a, b := &(*h)[i], &(*h)[j]
+	if order := a.compare(b.rank); order != 0 {
+		return order < 0
+	}
+	return a.bag < b.bag
 }

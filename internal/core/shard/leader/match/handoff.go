@@ -24,7 +24,7 @@ func (l *Leader) HandOff(out *Call, asked *command.Out, confirmed bool) {
 		return
 	}
 	switch c := oldest.takers.Front().Value.(*Call); {
-	case c.Kind == command.KindTake && len(l.offersBefore(oldest, place{bag, l.Store.Bag(bag).Tail}, true)) == 0:
+	case c.Kind == command.KindTake && len(l.offersBefore(oldest, place{bag, l.Store.Bag(bag).Tail}, 1, false)) == 0:
 		c.unpark()
 		l.countWakeUp(c)
 		c.Pick = &command.Pick{Signature: bag.Signature(), From: l.Store.Bag(bag).Tail, Secret: l.SecretFor(c), Priority: bag.Priority()}

@@ -65,6 +65,8 @@ type reservations struct {
 	// offers are the reservations that wait for a commit. byAge may hold ended ones too.
 	offers map[uint64]*Reservation
 	byAge  []*Reservation
+	// ranked is the memory of offersAhead.
+	ranked rankedOffers
 	// lapsed are the tokens of offers that ran out.
 	lapsed map[uint64]bool
 	// ignoredAt is, for each node, when it was made the latest offer that it let run out.
