@@ -20,6 +20,8 @@ type machine struct {
 	isRationed bool
 	isStopped  bool
 	sending    int
+	// claims counts all those that block.
+	claims int
 	// queued counts the jobs that the test has moved from the stock to a slot's queue.
 	queued int
 	// reconnects makes each reply come on a new connection, so that its jobs are as old as its request.
@@ -125,6 +127,7 @@ func (m *machine) Ask(ask supply.Ask) {
 }
 
 func (m *machine) Claim(jobs int) {
+	m.claims++
 	if m.requests++; m.free == 0 {
 		m.blocked++
 		return

@@ -178,8 +178,10 @@ func (p *Planner[J]) sendTime(c *Conditions, amounts depth.Amounts) time.Duratio
 		return p.gatheredAt + max(stopLinger, p.gauge.Linger())
 	case p.hasReturns || c.IsFull:
 		return 0
-	case p.isWindingDown(c), p.ask.Jobs > 0 || c.IsSending && (p.Slots > 1 || c.Queued > 0):
+	case p.ask.Jobs > 0 || c.IsSending && (p.Slots > 1 || c.Queued > 0):
 		return p.gatheredAt + max(p.gauge.Linger(), 2*p.gauge.Latency(), leastAskLinger)
+	case p.isWindingDown(c):
+		return p.gatheredAt + p.gauge.Linger()
 	case len(p.stock) == 0 && p.idle > 0, !amounts.InBursts && (p.gathered >= amounts.Batch || len(p.stock) == 0):
 		return 0
 	case amounts.InBursts: // the jobs that have just come will be over in a moment

@@ -94,6 +94,31 @@ func TestACampaignsTailDelaysNoResultAndBlocksFewClaims(t *testing.T) {
 	require.LessOrEqual(t, blocked+tail.blocked, 8)
 }
 
+func TestATailInABusyClusterGathersAllResultsButTheLast(t *testing.T) {
+	m := newMachine(192, 10*time.Second, 10*ms)
+	m.run(time.Minute)
+	m.roundTrip = 60 * ms
+	m.run(3 * time.Second)
+	m.free = 0
+	m.run(2 * time.Second)
+	tail := m.run(5 * time.Second)
+	require.Greater(t, tail.jobsPerRequest(), 6.0)
+	require.LessOrEqual(t, tail.longestUnsent, 875*ms)
+	for len(m.idleSince) < 192 {
+		m.run(ms)
+	}
+	require.Empty(t, m.gathered)
+}
+
+func TestAMachineThatGetsNothingAheadStaysOnItsShard(t *testing.T) {
+	m := newMachine(64, 10*time.Second, 10*ms)
+	m.run(time.Minute)
+	m.isRationed = true
+	rationed := m.run(time.Minute)
+	require.Greater(t, rationed.jobs, 300)
+	require.Equal(t, 1, m.claims, "only the boot needed a claim")
+}
+
 func TestALoopThatOutrunsItsClusterEndsAndReplacesItsJobsInOneRequest(t *testing.T) {
 	m := newMachine(1, time.Microsecond, 200*ms)
 	m.run(5 * time.Second)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -138,4 +139,107 @@ func TestAStageThatHadBegunBeforeAProbesInstantNeedsNoOther(t *testing.T) {
 	})
 	require.Equal(t, wire.CampaignDone, verdict.Ending)
 	require.Equal(t, 1, q.probes)
+}
+
+// fleetOfWaits has waits for one stage, whose shard has work until the test says otherwise.
+type fleetOfWaits struct {
+	*quietShards
+	hasWork    bool
+	marksAsked int
+	// heldMarks are the questions that the test has put off, if holdsMarks is set.
+	holdsMarks bool
+	heldMarks  []*leaderCall
+}
+
+func newFleetOfWaits(t *testing.T) *fleetOfWaits {
+	f := &fleetOfWaits{quietShards: &quietShards{rig: newRig(t, wire.Version6), stage: encode("job")}, hasWork: true}
+	f.special = func(call *leaderCall) bool {
+		switch call.command.(type) {
+		case *command.Watch:
+			if f.hasWork {
+				call.answer(status(command.Done))
+			}
+			return f.hasWork
+		case *command.AskStage:
+			if f.marksAsked++; f.holdsMarks {
+				f.heldMarks = append(f.heldMarks, call)
+				return true
+			}
+		}
+		return answerMarks(call, wire.PastSome, command.StageFacts{})
+	}
+	return f
+}
+
+func (f *fleetOfWaits) join(id uint64, judging wire.Judging) *worker {
+	w := f.connect(id)
+	w.send(wire.Request{Op: wire.OpWait, Pattern: f.stage, Judging: &judging})
+	f.run(0)
+	return w
+}
+
+func (f *fleetOfWaits) run(ticks int) {
+	for ; ; ticks-- {
+		for f.endTurn(); len(f.calls) > 0; f.endTurn() {
+			call := f.calls[0]
+			f.calls = f.calls[1:]
+			f.serve(call)
+		}
+		if ticks == 0 {
+			return
+		}
+		f.pass(env.TickInterval)
+	}
+}
+
+func TestAFleetsWaitsShareTheirQuestions(t *testing.T) {
+	f := newFleetOfWaits(t)
+	var fleet []*worker
+	for id := range uint64(2000) {
+		fleet = append(fleet, f.join(id+1, wire.Judging{HasClaimed: true}))
+	}
+	require.Equal(t, 1, f.marksAsked)
+	f.run(100)
+	f.hasWork = false
+	f.run(100)
+	for _, w := range fleet {
+		require.Equal(t, wire.CampaignDone, w.expectReply().Verdict.Ending)
+	}
+	require.Less(t, f.marksAsked, 200)
+}
+
+func TestAWaitIsNotGivenAVerdictFromBeforeItsStart(t *testing.T) {
+	f := newFleetOfWaits(t)
+	early := f.join(1, wire.Judging{HasClaimed: true})
+	f.hasWork, f.holdsMarks = false, true
+	f.run(10)
+	require.Len(t, f.heldMarks, 1)
+
+	f.hasWork, f.holdsMarks = true, false
+	late := f.join(2, wire.Judging{HasClaimed: true})
+	answerMarks(f.heldMarks[0], wire.PastSome, command.StageFacts{})
+	f.run(50)
+	require.Equal(t, wire.CampaignDone, early.expectReply().Verdict.Ending)
+	require.Empty(t, late.replies)
+}
+
+func TestAWaitIsNotGivenAVerdictOnOtherTerms(t *testing.T) {
+	f := newFleetOfWaits(t)
+	serve := f.special
+	f.special = func(call *leaderCall) bool {
+		if call.command.Kind() == command.KindCount {
+			call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done}, Parked: 1})
+			return true
+		}
+		return serve(call)
+	}
+	var fleet []*worker
+	for id := range uint64(1000) {
+		fleet = append(fleet, f.join(id+1, wire.Judging{HasClaimed: true, AllowParked: id%2 == 0}))
+	}
+	f.hasWork = false
+	f.run(100)
+	for id, w := range fleet {
+		require.Equal(t, []string{wire.CampaignDone, wire.CampaignParked}[id%2], w.expectReply().Verdict.Ending)
+	}
 }

@@ -84,6 +84,25 @@ func TestJobsAheadAreGrantedOnlyWhileFreeJobsOutnumberClaimedOnes(t *testing.T) 
 	}
 }
 
+func TestALargeFleetWorksAheadUntilItsLastSecond(t *testing.T) {
+	r := newRig(t, 1)
+	r.startCampaign(1500, 1000)
+	ahead := func(most uint32) uint64 {
+		c := pack(anyJob.pattern(), r.batch(most))
+		c.Lease.Ahead = true
+		return r.do(c).Outcome.Count
+	}
+	require.Zero(t, ahead(10), "500 jobs are free, and twice as many have just been claimed")
+
+	r.pass(2*time.Second, env.TickInterval)
+	free := uint64(500)
+	for range 100 {
+		free -= ahead(10)
+		r.pass(100*time.Millisecond, env.TickInterval)
+	}
+	require.InDelta(t, 64, free, 1, "the last jobs are for idle slots")
+}
+
 func TestAFailedJobDoesNotSendEveryTakeToTheDisk(t *testing.T) {
 	r := newRig(t, 1)
 	claims := r.startCampaign(200, 1)
