@@ -41,3 +41,9 @@ By the pace, two nodes of four cores take about 9,000 of them in 5 s.
 | The benchmark divided by the mean of the rates before and after | Its next phase had lowered the rate after, so the second row seemed to keep 91%. | It divides by the rate before. |
 
 A node sees only that a ticket is offered when it picks the queue. So a stranger can pass the pace, and is then limited by the turns alone, as in 0.3.
+
+## A share of the cores, for 0.6
+
+The pace above protected the wrong thing. A handshake takes the same processor time from the running work whenever it runs, so putting it off saves that work nothing, and meanwhile a whole machine idles. It also fed itself: a client that waits half a second gives up, probes every node over HTTP, and queues again. In a profile of one starved core, accepting, parsing and refusing such tries cost about twice what the key exchanges did.
+
+Each handshake is now charged the time that its turn really took, and newcomers get a third of the node's cores. That time grows by itself when the cores are contended, so the three guessed rates and the sampling of the processor's use are gone. The key exchange is unchanged. [A fleet's two ends](two-ends.md) has the runs. `bench/crowd` was not run again, so the depth of the others' dip is unmeasured.
