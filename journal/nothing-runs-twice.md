@@ -73,6 +73,17 @@ A tester who had read only the manual wrote 45 programs with helper modules, eac
 
 This page had said that 0.5 imported a module which only a pickle names. It refused that. A child now knows which modules the program has run, and refuses to run them. Reaching every own module for any `load` was rejected unmeasured, since under pytest that is every test. So only the classes of the modules that the script or the function's modules import are added, which then bring in their modules whole.
 
-2500 is open. A child imports libraries before it fills the copies, so a library cannot have a copy. The usual case is a dependency that was installed from a repository, for which importing is right. So a module that a library both holds and imports counts as a library. A fix would fill such a module first, and needs a parcel of its own. The changelog has the step.
-
 Two programs that 0.5 ran are still refused, as the changelog says: a singleton that its class holds, and an enum with its own `__new__`.
+
+## A module that a library imports
+
+A child imports libraries before it fills the copies, so a library cannot have a copy. The first answer counted every such module as a library, and so ran its top again (2500).
+
+| Option | Verdict, by reading; only the last was built |
+|---|---|
+| Fill the module first, in the function's own pickle | A library that registers itself in the module's table would be in the copy and register again. A name that the library has imported would keep the first call's copy. Both are silently wrong. |
+| Fill it from a pickle of its own, when the library asks | The same double registration. A large package that is being edited would travel whole with every call, and one connection in it would refuse them all. |
+| Refuse every such module | It refuses the usual case, which is a dependency that was installed from a repository or for editing. |
+| **Run it only if that is known to be right** | An installed package lists it among its dependencies, which makes it a library like any other. Or its top has no call and no decorator. Anything else is refused by name. |
+
+The child decides, at the import itself. That also covers two ways that the first answer did not see: a library that imports only a constant, and one that imports inside a function. Release 0.5 ran some of the programs that are now refused, such as one whose settings module calls `getLogger`. A class statement can still run a base's `__init_subclass__`, which is not counted as a call.

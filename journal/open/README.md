@@ -8,7 +8,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 2460 | Loss | [Open](2460-results-in-a-buffer.md); no fix is known |
 | 2461 | Wrong answer | [Open](2461-torn-write-in-place.md); only refusing writes in place would fix it |
 | 2462 | Loss | [Fixed](../bugs/2462-undone-take-drops-a-save.md) in 0.6 |
-| 2500 | Loss | [Open](../nothing-runs-twice.md#a-second-look); it needs libraries to be imported after the copies are filled |
+| 2500 | Loss | [Fixed](../nothing-runs-twice.md#a-module-that-a-library-imports) in 0.6, by a refusal |
 | 2501 to 2506 | Loss, Wrong answer, Other | [Fixed](../nothing-runs-twice.md#a-second-look) in 0.6 |
 | 2450 to 2459 | Loss, Wrong answer, Hang | [Fixed](../breaking-saves.md) in 0.6 |
 | 2390 | Other | [Fixed](../bugs/2390-dead-keeper.md) in 0.6 |

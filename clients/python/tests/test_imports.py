@@ -184,6 +184,68 @@ def test_a_worker_elsewhere_needs_none_of_the_program_s_files(run, tmp_path, wor
     """)
 
 
+NOTES_ITS_RUNS = "with open('runs', 'a') as file: file.write('x')\nWEIGHT = 3"
+LIBRARIES = {
+    "module": "import lab\ndef score(): return lab.WEIGHT",
+    "constant": "from lab import WEIGHT\ndef score(): return WEIGHT",
+    "inside a function": "def score():\n    import lab\n    return lab.WEIGHT",
+}
+SCORES_BOTH_WAYS = """
+    import sys
+    sys.path += "site-packages", "source"
+    import lab, library
+    def refusal(call):
+        try:
+            assert call() == 3
+        except shardline.Invalid as error:
+            return str(error)
+    def by_work():
+        space.out("job")
+        space.work(lambda job: job.out("score", library.score()), "job", until_done=True)
+        return space.take("score", int)[1]
+    def by_future():
+        with space.executor(processes=1) as executor:
+            return executor.submit(lambda: library.score()).result()
+    for text in map(refusal, (by_work, by_future)):
+        assert %s, text
+"""
+
+
+def install_library(folder, library, lab):
+    for name in "site-packages", "source":
+        (folder / name).mkdir()
+    (folder / "site-packages/library.py").write_text(library)
+    (folder / "source/lab.py").write_text(lab)
+
+
+@pytest.mark.parametrize("library", LIBRARIES)
+def test_a_library_does_not_make_a_child_repeat_a_module_s_write(run, tmp_path, library):
+    install_library(tmp_path, LIBRARIES[library], NOTES_ITS_RUNS)
+    run(SCORES_BOTH_WAYS % """ "a library imports your module 'lab'" in text""")
+    assert (tmp_path / "runs").read_text() == "x"
+
+
+@pytest.mark.parametrize("library", LIBRARIES)
+def test_a_library_may_import_a_module_whose_top_calls_nothing(run, tmp_path, library):
+    lab = "WEIGHT = 3\ndef main(): print(WEIGHT)\nif __name__ == '__main__': main()"
+    install_library(tmp_path, LIBRARIES[library], lab)
+    run(SCORES_BOTH_WAYS % "text is None")
+
+
+@pytest.mark.parametrize("requires", ["My.Lab>=1", "another"])
+def test_only_a_declared_dependency_that_is_being_edited_is_a_library(run, tmp_path, requires):
+    install_library(tmp_path, LIBRARIES["module"], "WEIGHT = int('3')")
+    origin = {"url": (tmp_path / "source").as_uri(), "dir_info": {"editable": True}}
+    for name, text in {
+        "library-1.dist-info/METADATA": f"Name: library\nRequires-Dist: {requires}",
+        "my_lab-1.dist-info/METADATA": "Name: my_lab",
+        "my_lab-1.dist-info/direct_url.json": json.dumps(origin),
+    }.items():
+        (path := tmp_path / "site-packages" / name).parent.mkdir(exist_ok=True)
+        path.write_text(text)
+    run(SCORES_BOTH_WAYS % ("'lab' in text" if requires == "another" else "text is None"))
+
+
 @pytest.mark.parametrize("start", [["-m", "lab.cli"], ["-c", "import lab.cli; lab.cli.main()"]])
 @pytest.mark.parametrize("way", ["work", "submit"])
 def test_a_program_that_is_installed_as_a_whole_counts_as_one_s_own(

@@ -2,7 +2,7 @@
 
 A module that the program has loaded starts empty, and parcels assign its variables. One that the
 program has not loaded is imported from the program's text, if the function asks for it. A loaded
-one that has not been sent is refused, unless a library's own import statement needs it.
+one that has not been sent is refused, unless a library imports it and `reruns` allows that.
 """
 
 from __future__ import annotations
@@ -11,12 +11,14 @@ import dis
 import linecache
 import sys
 import traceback
+from collections.abc import Sequence
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from importlib.util import spec_from_file_location
 from types import CodeType, ModuleType
 
 from .. import refusals
-from .program import MAIN, loaded, received
+from . import reruns
+from .program import MAIN, dependencies, loaded, received
 
 
 class _Loader(SourceFileLoader):
@@ -28,31 +30,50 @@ class _Loader(SourceFileLoader):
 
 
 class _Refuser(SourceFileLoader):
+    def __init__(self, name: str, refusal: str) -> None:
+        super().__init__(name, "")
+        self._refusal = refusal
+
     def get_code(self, name: str) -> CodeType:
-        refusals.refuse(
+        refusals.refuse(self._refusal)
+
+
+def _refusal(name: str, folders: Sequence[str] | None) -> str:
+    """Return "" if this process may run a module that the program has run."""
+    if name not in dependencies and not _is_in_import_statement():
+        return (
             f"only a pickle or a text names the module {name!r}, so it has not been copied; import "
             "it and name its classes or functions in the function, or in setup="
         )
+    specs = (each.find_spec(name, folders) for each in sys.meta_path if each is not _Finder)
+    spec = next(filter(None, specs), None)
+    if not spec or not spec.origin or reruns.is_allowed(name, spec.origin):
+        return ""
+    return (
+        f"a library imports your module {name!r}, so each child would repeat the calls at its top; "
+        "move them into a function, or install the module as a dependency of that library"
+    )
 
 
-def _is_withheld(name: str) -> bool:
-    if name not in loaded:
-        return False
+def _is_in_import_statement() -> bool:
     asker = next(
         frame
-        for frame, _ in traceback.walk_stack(sys._getframe(2))
-        if not frame.f_code.co_filename.startswith("<frozen importlib")
+        for frame, _ in traceback.walk_stack(sys._getframe())
+        if frame.f_globals is not globals()
+        and not frame.f_code.co_filename.startswith("<frozen importlib")
     )
-    return dis.opname[asker.f_code.co_code[asker.f_lasti]] != "IMPORT_NAME"
+    return dis.opname[asker.f_code.co_code[asker.f_lasti]] == "IMPORT_NAME"
 
 
 class _Finder:
     @staticmethod
-    def find_spec(name: str, *_: object) -> ModuleSpec | None:
-        if name not in received:
-            return ModuleSpec(name, _Refuser(name, "")) if _is_withheld(name) else None
-        path = received[name].path
-        return spec_from_file_location(name, path, loader=_Loader(name, path))
+    def find_spec(name: str, folders: Sequence[str] | None, *_: object) -> ModuleSpec | None:
+        if name in received:
+            path = received[name].path
+            return spec_from_file_location(name, path, loader=_Loader(name, path))
+        if (name in loaded or name in dependencies) and (refusal := _refusal(name, folders)):
+            return ModuleSpec(name, _Refuser(name, refusal))
+        return None
 
 
 def begin() -> None:

@@ -114,6 +114,7 @@ class Parcel:
         manifest = receiver.Manifest(
             {name: _compressed(source, token) for name, source in sources.items()},
             [] if self.options.are_arguments else list(reach.program.own),
+            [] if self.options.are_arguments else reach.program.dependencies,
             list(reach.imports),
             reach.program.plugins if self.options.uses_libraries else [],
             {k: (v, type(value_at(k)) is FunctionType) for k, v in reach.left_out.items()},

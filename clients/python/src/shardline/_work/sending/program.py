@@ -41,12 +41,14 @@ received: dict[str, Source] = {}
 """In a child, the modules that it has been sent."""
 loaded: set[str] = set()
 """In a child, the modules that the program has run, whether or not they have been sent."""
+dependencies: set[str] = set()
+"""In a child, those that the program has run and does not send, because a library imports them."""
 # The text that each module was imported from, for as long as the module has that spec.
 _first_texts: dict[str, tuple[object, str]] = {}
 # The packages that count as the program's although they may be installed.
 _adopted: set[str] = set()
 # The packages that count as libraries because one imports them, and the modules that were searched.
-_dependencies: set[str] = set()
+_imported_packages: set[str] = set()
 _searched: set[str] = set()
 _current: Program | None = None
 
@@ -85,7 +87,7 @@ class Program:
         self._counts, self._has_modules = _counts(), has_modules
         self.own = self._own_modules()
         while found := _imported_by_libraries(self.own):
-            _dependencies.update(found)
+            _imported_packages.update(found)
             _is_own.cache_clear()
             self.own = self._own_modules()
         self.names = {id(namespace): name for name, namespace in self.own.items()}
@@ -170,6 +172,12 @@ class Program:
             for name, value in namespace_of(each).copy().items()
             if is_marker(value)
         }
+
+    @cached_property
+    def dependencies(self) -> list[str]:
+        """The loaded modules that would be its own if no library imported them."""
+        names = sys.modules.copy().keys() - self.own.keys()
+        return sorted(name for name in names if name.partition(".")[0] in _imported_packages)
 
     @cached_property
     def plugins(self) -> list[str]:
@@ -293,7 +301,7 @@ def _is_own(name: str, location: str) -> bool:
     home = namespace_of(sys.modules[MAIN]).get("__package__") if name == MAIN else name
     if str(home).partition(".")[0] in _adopted:
         return True
-    if package in _dependencies:
+    if package in _imported_packages:
         return False
     root = location.removesuffix("/__init__.py")
     for _ in name.split("."):

@@ -47,6 +47,8 @@ class Manifest(NamedTuple):
     """The compressed `Source` of each of the program's modules that may be used."""
     loaded: list[str]
     """The program's modules that it has run."""
+    dependencies: list[str]
+    """Those that it has run too, and that count as libraries because one imports them."""
     imports: list[str]
     plugins: list[str]
     """A worker may lack these."""
@@ -79,6 +81,7 @@ class Arrival:
                     raise NeedsNewChild(f"this process has imported another text of {name}")
                 program.received[name] = source
         program.loaded.update(manifest.loaded)
+        program.dependencies.update(manifest.dependencies)
         for name in manifest.imports:
             if name not in sys.modules:
                 import_module(name)
