@@ -24,7 +24,7 @@ const (
 // KeepAll, as the Keep of BagSettings, has a bag keep all its tuples again.
 const KeepAll = admin.KeepAll
 
-// BagSettings are what the owner of a bag may choose. SetBag leaves a zero Width or Keep as it is.
+// BagSettings are what the owner of a bag may choose. SetBag leaves a zero Width, Keep or RequireTag as it is.
 type BagSettings struct {
 	Width Width `json:"width,omitempty"`
 	// Keep has the bag keep only this many tuples on each of its shards: those whose Field is highest, or else Lowest.
@@ -32,6 +32,8 @@ type BagSettings struct {
 	Keep   int  `json:"keep,omitempty"`
 	Field  int  `json:"field,omitempty"`
 	Lowest bool `json:"lowest,omitempty"`
+	// RequireTag gives the bag's jobs only to claims [WithTag] of this, or to any if it is empty. Others get [ErrWrongTag].
+	RequireTag *string `json:"require_tag,omitempty"`
 	// Confirm lets Keep delete tuples that are stored already. Without it, SetBag refuses a bag that has too many.
 	Confirm bool `json:"confirm,omitempty"`
 }

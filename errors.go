@@ -20,6 +20,8 @@ var (
 	ErrNoValue = sentinel(errcode.NoValue)
 	// ErrExists means that the thing to create exists with other settings.
 	ErrExists = sentinel(errcode.Exists)
+	// ErrWrongTag means that a bag gives its jobs only to workers with another tag. See [WithTag].
+	ErrWrongTag = sentinel(errcode.WrongTag)
 	// ErrIDMismatch means that a request ID was used before with other arguments.
 	ErrIDMismatch = sentinel(errcode.IDMismatch)
 	// ErrClaimLost means that a claim ran out or has already ended.

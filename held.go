@@ -25,6 +25,8 @@ type HeldJob struct {
 	Detached bool
 	// Gone is set if the worker is connected to no node, so that the claim is running out.
 	Gone bool
+	// Tag is the worker's; see [WithTag].
+	Tag string
 	// Save is nil unless the job has saved its progress.
 	Save *HeldSave
 
@@ -37,6 +39,8 @@ type HeldSave struct {
 	// Age is the time since it was stored, and RunTime all that its state embodies.
 	Age, RunTime time.Duration
 	Bytes        int64
+	// Tag is that of the worker which saved it.
+	Tag string
 }
 
 // Held visits the claimed matches, shard by shard and oldest first. It is not one instant: a claim that lasts for
@@ -88,11 +92,11 @@ func (c *Client) heldPage(ctx context.Context, request *wire.Request, p Pattern)
 	for i, h := range reply.Held {
 		jobs[i] = HeldJob{
 			Tuple: tuples[i], Host: h.Host, Process: int(h.Process), Age: time.Duration(h.AgeMillis) * time.Millisecond,
-			Tries: int(h.Failures) + 1, Priority: int(h.Priority), Detached: h.Detached, Gone: h.Gone,
+			Tries: int(h.Failures) + 1, Priority: int(h.Priority), Detached: h.Detached, Gone: h.Gone, Tag: h.Tag,
 			space: request.Space, claim: wire.ClaimID{Shard: h.Shard, Secret: h.Secret},
 		}
 		if h.HasSave {
-			jobs[i].Save = &HeldSave{time.Duration(h.SaveAgeMillis) * time.Millisecond, time.Duration(h.SaveRanMillis) * time.Millisecond, int64(h.SaveBytes)}
+			jobs[i].Save = &HeldSave{time.Duration(h.SaveAgeMillis) * time.Millisecond, time.Duration(h.SaveRanMillis) * time.Millisecond, int64(h.SaveBytes), h.SaveTag}
 		}
 	}
 	request.Cursor = reply.Cursor

@@ -1149,6 +1149,19 @@ PROGRAMS = {
         ]
     },
     "a library that needs a module from a folder": """
+        # LAB
+        FACTOR = 1
+        def scale(n): return FACTOR * n
+        # LIBRARY
+        from lab import scale
+        def weigh(n): return scale(n)
+        # SCRIPT
+        import lab, library
+        def compute(n): return library.weigh(n), lab.FACTOR
+        # MAIN
+        lab.FACTOR = 10
+    """,
+    "a library that needs a module which opens a database": """
         # LIBRARY
         from helper import scale
         def weigh(n): return scale(n)

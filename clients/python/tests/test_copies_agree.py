@@ -84,6 +84,7 @@ REFUSALS = {
     "main advances an iterator": "'numbers'",
     "a module that only a computed text asks for": "'lab'",
     "a module's connection that setup only names": "'lab.DB'",
+    "a library that needs a module which opens a database": "'helper'",
     "a module's connection whose error is caught": "'helper.UNUSED'",
     "a search for rules, one of which has a connection": "'lab.DB'",
     "a search for classes, one of which has a connection": "'lab.DB'",
@@ -101,9 +102,9 @@ CASES = [(n, p) for n in PROGRAMS for p in PLACES if p == "script" or n not in O
 def script_of(code, place, folder):
     module, _, code = dedent(code).rpartition("# SCRIPT\n")
     (folder / "site-packages").mkdir()
-    (folder / ("site-packages/library.py" if "# LIBRARY" in module else "lab.py")).write_text(
-        module
-    )
+    lab, _, library = module.partition("# LIBRARY\n")
+    (folder / "lab.py").write_text(lab)
+    (folder / "site-packages/library.py").write_text(library)
     (folder / "helper.py").write_text(HELPER)
     code, _, after = code.partition("# WORK\n")
     top, _, main = code.partition("# MAIN\n")

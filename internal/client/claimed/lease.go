@@ -9,11 +9,11 @@ import (
 )
 
 // NewLease checks the terms of a claim. Each is the default if it is 0.
-func NewLease(length, maxAge time.Duration, tries int) (wire.Lease, error) {
+func NewLease(length, maxAge time.Duration, tries int, tag string) (wire.Lease, error) {
 	if length < 0 || maxAge < 0 || tries < 0 {
 		return wire.Lease{}, errcode.New(errcode.Invalid, "a claim's lease, maximum age and tries cannot be negative")
 	}
-	return wire.Lease{Millis: ceilMillis(length), MaxAgeMillis: ceilMillis(maxAge), Tries: uint32(min(tries, math.MaxInt32))}, nil
+	return wire.Lease{Millis: ceilMillis(length), MaxAgeMillis: ceilMillis(maxAge), Tries: uint32(min(tries, math.MaxInt32)), Tag: tag}, wire.CheckTag(tag)
 }
 
 // ceilMillis rounds up, because zero would mean the default.

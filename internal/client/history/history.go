@@ -26,10 +26,12 @@ type Try struct {
 	// Ending is finished, failed, parked, released or lost.
 	Ending string
 	// Number is one more than the job's earlier failures.
-	Number  int
-	Host    string
-	Started time.Time
-	Wall    time.Duration
+	Number int
+	Host   string
+	// Tag is the worker's, and Allocation is its Slurm job or pod, such as "slurm/4711". Either may be empty.
+	Tag, Allocation string
+	Started         time.Time
+	Wall            time.Duration
 	// Batch is how many jobs ran together. They all have the times, memory and output of the whole.
 	Batch int
 	// Error is why the job did not finish.
@@ -42,8 +44,18 @@ type Usage struct {
 	// CPU is the processor time, and PeakBytes the most resident memory. Both are 0 if they are unknown.
 	CPU       time.Duration
 	PeakBytes int64
-	// Output is the end of the error output.
+	// Output is the error output, or its start and its end.
 	Output string
+}
+
+// Abridge cuts the middle out of a log that has over so many bytes, in place. Its start often names the input and the first error.
+func Abridge(log []byte, most int) []byte {
+	const mark = "\n[...]\n"
+	if len(log) <= most {
+		return log
+	}
+	head := most / 4
+	return slices.Replace(log, head, len(log)-(most-head-len(mark)), []byte(mark)...)
 }
 
 // Pattern returns the pattern for the records of these jobs.
@@ -60,7 +72,7 @@ const keptOfLongField = limits.TupleBytes / limits.Fields
 // Encode returns the record of a try whose job has passed [Pattern].
 func (t *Try) Encode() []byte {
 	record := append([]any{
-		head[0], t.Ending, t.Number, t.Host, float64(t.Started.UnixMicro()) / 1e6, t.Wall.Seconds(), t.CPU.Seconds(), t.PeakBytes, t.Batch,
+		head[0], t.Ending, t.Number, t.worker(), float64(t.Started.UnixMicro()) / 1e6, t.Wall.Seconds(), t.CPU.Seconds(), t.PeakBytes, t.Batch,
 		t.Error, strings.ToValidUTF8(t.Output, ""),
 	}, t.Job...)
 	encoded, err := tuple.Append(nil, record...)
@@ -79,11 +91,27 @@ func (t *Try) Encode() []byte {
 	return encoded
 }
 
+// A record's shape is fixed, so its host's field also has the tag and the allocation, each after its mark.
+const tagMark, allocationMark = " tag=", " in="
+
+func (t *Try) worker() string {
+	text := t.Host
+	if t.Tag != "" {
+		text += tagMark + t.Tag
+	}
+	if t.Allocation != "" {
+		text += allocationMark + t.Allocation
+	}
+	return strings.ToValidUTF8(text, "")
+}
+
 // Decode takes a match of [Pattern].
 func Decode(record []any) Try {
 	seconds := func(field int) time.Duration { return time.Duration(math.Round(record[field].(float64) * 1e9)) }
+	worker, allocation, _ := strings.Cut(record[3].(string), allocationMark)
+	host, tag, _ := strings.Cut(worker, tagMark)
 	return Try{
-		Job: record[len(head):], Ending: record[1].(string), Number: int(record[2].(int64)), Host: record[3].(string),
+		Job: record[len(head):], Ending: record[1].(string), Number: int(record[2].(int64)), Host: host, Tag: tag, Allocation: allocation,
 		Started: time.Unix(0, 0).Add(seconds(4)).Round(time.Microsecond), Wall: seconds(WallField), Batch: int(record[8].(int64)), Error: record[9].(string),
 		Usage: Usage{CPU: seconds(6), PeakBytes: record[7].(int64), Output: record[10].(string)},
 	}

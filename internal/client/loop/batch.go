@@ -124,7 +124,13 @@ type batch struct {
 
 // run ends every job's claim. It hands the rest back as soon as the slot must pause or stop.
 func (b *batch) run(jobs []*claimed.Job) (verdict health.Verdict, err error) {
-	b.parts = firstParts(jobs)
+	b.parts = firstParts(slices.DeleteFunc(slices.Clone(jobs), func(job *claimed.Job) bool {
+		refusal := job.Saved.RefusalOf(b.Lease.Tag)
+		if refusal != nil {
+			b.stopOn(b.fail(job, refusal, 0)) // which parks it
+		}
+		return refusal != nil
+	}))
 	defer func() { // also after a panic
 		b.ahead.handBack(slices.Concat(b.parts...)...)
 		b.seat.leave()

@@ -116,6 +116,10 @@ func (c *chain) makeReady() bool {
 		c.fault = c.returnUnstarted(c.job)
 		return false
 	}
+	if refusal := c.job.Saved.RefusalOf(c.Lease.Tag); refusal != nil {
+		c.fault = c.fail(c.job, refusal, 0) // which parks it
+		return false
+	}
 	if c.leavesToOthers(c.job) {
 		c.fault = c.leaveToOthers(c.job)
 		return false

@@ -27,7 +27,7 @@ const (
 
 var reactions = map[errcode.Code]reaction{
 	errcode.Overloaded: waits, errcode.DiskFull: waits, errcode.Unavailable: waits,
-	errcode.OutcomeUnknown: waits, errcode.Timeout: waits, errcode.ScanLost: waits,
+	errcode.OutcomeUnknown: waits, errcode.Timeout: waits, errcode.ScanLost: waits, errcode.WrongTag: waits,
 	errcode.ClaimLost: dropsJob, errcode.NoSpace: dropsJob,
 	errcode.Invalid: failsJob, errcode.TooLarge: failsJob, errcode.Overflow: failsJob, errcode.NoValue: failsJob,
 }
@@ -59,5 +59,5 @@ func (l *loop) insist(ctx context.Context, request func() error) error {
 
 // isClustersTrouble reports whether a handler's error is the cluster's fault. A time-out of the handler's own is not.
 func isClustersTrouble(err error) bool {
-	return reactionTo(err) == waits && !errcode.Is(err, errcode.Timeout)
+	return reactionTo(err) == waits && !errcode.Is(err, errcode.Timeout) && !errcode.Is(err, errcode.WrongTag)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/client/health"
+	"github.com/shardline/shardline/internal/client/history"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -33,14 +34,28 @@ var hostName = sync.OnceValue(func() string {
 	return name
 })
 
-// describeFailure returns the first line of an error, the host, and as much of the error's end as a cluster keeps.
+// allocation names the Slurm job or the pod that the worker runs in, if there is one. Its logs go by that name.
+var allocation = sync.OnceValue(func() string {
+	if job := os.Getenv("SLURM_JOB_ID"); job != "" {
+		return fmt.Sprintf("slurm/%.64s", job)
+	}
+	if os.Getenv("KUBERNETES_SERVICE_HOST") != "" {
+		return "pod/" + hostName()
+	}
+	return ""
+})
+
+// describeFailure returns the first line of an error, where it happened, and as much of the rest as a cluster keeps.
 func describeFailure(cause error) string {
 	headline, rest, _ := strings.Cut(cause.Error(), "\n")
 	if len(headline) > headlineBytes {
 		headline, rest = headline[:headlineBytes], cause.Error()[headlineBytes:]
 	}
-	heading := headline + "\non host " + hostName() + "\n"
-	return strings.TrimSpace(heading + rest[max(len(heading)+len(rest)-limits.ErrorBytes, 0):])
+	heading := headline + "\non host " + hostName()
+	if allocation() != "" {
+		heading += ", in " + allocation()
+	}
+	return strings.TrimSpace(heading + "\n" + string(history.Abridge([]byte(rest), limits.ErrorBytes-len(heading)-1)))
 }
 
 // withAdviceOnSize adds errcode.UsePut to an error's first line, unless the error has it.

@@ -56,5 +56,5 @@ func (l *loop) isJobWaiting() (found bool) {
 		found = reply.Count > 0 || reply.Paused
 		return err
 	})
-	return found
+	return found && !l.hasWrongTag.Load()
 }

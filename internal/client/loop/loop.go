@@ -106,8 +106,8 @@ type loop struct {
 	lastFailure atomic.Pointer[error]
 	// resultsRefused is set from a finish that was refused until one that is not.
 	resultsRefused atomic.Bool
-	// claimsRefused is set from a claim that found no room until one succeeds.
-	claimsRefused atomic.Bool
+	// claimsRefused is set from a claim that found no room, or had the wrong tag, until one succeeds. hasWrongTag says which.
+	claimsRefused, hasWrongTag atomic.Bool
 	// resultsStored is set once a finish has succeeded.
 	resultsStored atomic.Bool
 	// readsAreFed is set once a job has written what a later one's reads could find, and hasSucceeded once a handler has.
@@ -339,7 +339,8 @@ func (l *loop) claimUpTo(ctx context.Context, jobs int) []claimed.Job {
 	switch {
 	case err == nil || ctx.Err() != nil:
 	case l.passing(err):
-		if errcode.Is(err, errcode.DiskFull) && !l.claimsRefused.Swap(true) {
+		isWrongTag := errcode.Is(err, errcode.WrongTag)
+		if l.hasWrongTag.Store(isWrongTag); (isWrongTag || errcode.Is(err, errcode.DiskFull)) && !l.claimsRefused.Swap(true) {
 			l.space.Session.Log("waiting to claim jobs: %v", err)
 		}
 		pace.Sleep(ctx, retryPause)
@@ -372,6 +373,7 @@ func (l *loop) claim(ctx context.Context, jobs int) ([]claimed.Job, error) {
 		l.portion.isJobless.Store(false)
 	}
 	l.claimsRefused.Store(false)
+	l.hasWrongTag.Store(false)
 	l.receive(claims, sentAt)
 	if l.UntilDone && l.begunIn.Load() != terms.Space {
 		l.stopSoftly(errEmptied)

@@ -31,7 +31,8 @@ func (s *Slot) noteTry(run jobRun, jobs ...*claimed.Job) {
 	started := time.Now().Add(run.started - clock())
 	for _, job := range jobs {
 		job.Try = &history.Try{
-			Job: job.Tuple, Ending: JobFinished.String(), Number: job.Failures + 1, Host: hostName(), Started: started, Wall: run.took, Batch: len(jobs), Usage: s.usage,
+			Job: job.Tuple, Ending: JobFinished.String(), Number: job.Failures + 1, Host: hostName(), Tag: s.loop.Lease.Tag, Allocation: allocation(),
+			Started: started, Wall: run.took, Batch: len(jobs), Usage: s.usage,
 		}
 	}
 	s.usage = history.Usage{}

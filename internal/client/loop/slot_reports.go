@@ -3,7 +3,9 @@ package loop
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -82,7 +84,30 @@ func (l *loop) reportSlots(reporting context.Context) {
 	if l.space.Session.ConnectionAge() == 0 {
 		wait /= 5
 	}
-	l.sendSlotReport(l.ending, wire.SlotReport{Loop: report.Loop, IsLast: true}, wait)
+	last := wire.SlotReport{Loop: report.Loop, IsLast: true}
+	if err := l.ownFailure(); err != nil {
+		last.Error, last.Host = claimed.FitError(headAndTail(err.Error())), hostName()
+	}
+	l.sendSlotReport(l.ending, last, wait)
+}
+
+// ownFailure returns the error that is ending the loop, if the fault lies with this worker.
+func (l *loop) ownFailure() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if cause := context.Cause(l.claiming); l.err == nil && errors.Is(cause, ErrWorkerBroken) {
+		return cause
+	}
+	return l.err
+}
+
+// headAndTail returns a text's first line and its last, which is where a traceback has its cause.
+func headAndTail(text string) string {
+	lines := strings.Split(strings.TrimSpace(text), "\n")
+	if len(lines) == 1 {
+		return lines[0]
+	}
+	return lines[0] + " ... " + strings.TrimSpace(lines[len(lines)-1])
 }
 
 // sendSlotReport fills a report in, and returns when the next is due. That makes up for this one if it is lost.
@@ -102,7 +127,7 @@ func (l *loop) sendSlotReport(patience context.Context, report wire.SlotReport, 
 		return usualPeriod
 	}
 	report.Slots, report.Busy, report.AgeMillis = reading.Slots, reading.Busy, uint64(reading.Age.Milliseconds())
-	report.Account, report.Speed = &reading.Account, reading.Speed
+	report.Account, report.Speed, report.Tag = &reading.Account, reading.Speed, l.Lease.Tag
 	reply, err := l.space.Session.Call(ctx, &wire.Request{Op: wire.OpPing, Space: reading.Space, Pattern: l.jobs.Encoded, Body: wire.Append(nil, &report)})
 	var advice bill.Advice
 	if err == nil && len(reply.Body) > 0 && wire.Decode(reply.Body, &advice) == nil {

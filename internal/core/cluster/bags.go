@@ -52,5 +52,8 @@ func (c *Cluster) parseChoice(body []byte) (*catalog.Bag, *errcode.Error) {
 		return nil, errcode.From(err)
 	}
 	bag := &catalog.Bag{Space: choice.Space, Signature: signature, Width: choice.Width, Cap: catalog.Cap(chosen)}
+	if choice.RequiredTag != nil {
+		bag.SetsTag, bag.RequiredTag = true, *choice.RequiredTag
+	}
 	return bag, bag.Check()
 }

@@ -60,6 +60,11 @@ func (v *View) Cap(space uint64, signature tuple.Signature) admin.Cap {
 	return admin.Cap(v.bags[space].records[string(signature)].Cap)
 }
 
+// RequiredTag returns the only tag whose workers get a bag's jobs, or "".
+func (v *View) RequiredTag(space uint64, signature tuple.Signature) string {
+	return v.bags[space].records[string(signature)].RequiredTag
+}
+
 // Intent returns a bag's latest, if that is open or was refused.
 func (v *View) Intent(space uint64, signature tuple.Signature) admin.Intent {
 	return new(v.bags[space].records[string(signature)]).Record().Intent

@@ -12,8 +12,11 @@ import (
 
 // indexPolicies makes the policy of each space that has a setting.
 func (v *View) indexPolicies() {
-	caps := map[uint64][]policy.Cap{}
+	caps, tags := map[uint64][]policy.Cap{}, map[uint64][]policy.RequiredTag{}
 	for _, bag := range v.state.Bags {
+		if bag.RequiredTag != "" {
+			tags[bag.Space] = append(tags[bag.Space], policy.RequiredTag{Signature: string(bag.Signature), Tag: bag.RequiredTag})
+		}
 		if c := bag.Cap; c.Serial != 0 && tuple.Signature(bag.Signature).IsValid() {
 			caps[bag.Space] = append(caps[bag.Space], policy.Cap{Signature: string(bag.Signature), Serial: c.Serial, Keep: c.Keep, Field: c.Field, Lowest: c.Lowest})
 		}
@@ -29,6 +32,7 @@ func (v *View) indexPolicies() {
 			p.Jobs, v.pauses[space.ID] = append(p.Jobs, policy.JobRule{Bags: string(pattern.Encoded)}), append(v.pauses[space.ID], pattern)
 		}
 		p.Caps = slices.SortedStableFunc(slices.Values(caps[space.ID]), func(a, b policy.Cap) int { return cmp.Compare(a.Serial, b.Serial) })
+		p.Tags = slices.SortedFunc(slices.Values(tags[space.ID]), func(a, b policy.RequiredTag) int { return cmp.Compare(a.Signature, b.Signature) })
 		if !p.IsEmpty() {
 			v.policies[space.ID] = p
 		}

@@ -209,6 +209,8 @@ type Work struct {
 	// Paused and OverQuota say why no job can be claimed.
 	Paused    bool `json:"paused,omitempty"`
 	OverQuota bool `json:"over_quota,omitempty"`
+	// RequiredTag is the only one whose workers get its jobs, unless it is empty.
+	RequiredTag string `json:"require_tag,omitempty"`
 	// Cap is there if the bag keeps only its best tuples.
 	Cap *Cap `json:"cap,omitempty"`
 	// Retries is set if a job waits for another try, after it failed or lost its worker. Unlike Failed, it outlasts a leader.

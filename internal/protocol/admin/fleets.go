@@ -1,6 +1,10 @@
 package admin
 
-import "github.com/shardline/shardline/internal/protocol/bill"
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/protocol/bill"
+)
 
 // BagsQuery is the optional request of [ListBags].
 type BagsQuery struct {
@@ -13,6 +17,44 @@ type Fleet struct {
 	Space   uint64 `json:"space"`
 	Pattern []byte `json:"pattern"`
 	SlotUse
+	// Tags counts the workers of each tag.
+	Tags map[string]int64 `json:"tags,omitempty"`
+	// LastError is that of the last worker which has ended with one, as far as the running nodes have heard.
+	LastError *WorkerError `json:"last_error,omitempty"`
+}
+
+// WorkerError is what has ended a worker.
+type WorkerError struct {
+	Text      string `json:"text"`
+	Host      string `json:"host,omitempty"`
+	AgeMillis uint64 `json:"age_ms"`
+}
+
+// Age is the time since the worker ended.
+func (e *WorkerError) Age() time.Duration { return time.Duration(e.AgeMillis) * time.Millisecond }
+
+// Merge adds another node's share.
+func (f *Fleet) Merge(other Fleet) {
+	f.Add(other.SlotUse)
+	for tag, count := range other.Tags {
+		f.CountTag(tag, count)
+	}
+	if e := other.LastError; e != nil && (f.LastError == nil || e.AgeMillis < f.LastError.AgeMillis) {
+		f.LastError = e
+	}
+}
+
+// CountTag adds to the workers of a tag, unless that is empty.
+func (f *Fleet) CountTag(tag string, change int64) {
+	if tag == "" {
+		return
+	}
+	if f.Tags == nil {
+		f.Tags = map[string]int64{}
+	}
+	if f.Tags[tag] += change; f.Tags[tag] == 0 {
+		delete(f.Tags, tag)
+	}
 }
 
 // SlotUse is what workers have last reported.

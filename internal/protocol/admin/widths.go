@@ -22,6 +22,8 @@ type BagChoice struct {
 	Keep   int  `json:"keep,omitempty"`
 	Field  *int `json:"field,omitempty"`
 	Lowest bool `json:"lowest,omitempty"`
+	// RequiredTag is nil to leave that as it is, and empty to let workers of any tag have the bag's jobs.
+	RequiredTag *string `json:"require_tag,omitempty"`
 	// Confirm lets the cap delete stored tuples.
 	Confirm bool    `json:"confirm,omitempty"`
 	Version Version `json:"version,omitempty"`
@@ -41,6 +43,8 @@ type BagSpan struct {
 	Cap
 	// Pending is a cap that waits for some shard to agree. Claims may be refused meanwhile.
 	Pending *Cap `json:"pending,omitempty"`
+	// RequiredTag is the only one whose workers get its jobs, unless it is empty.
+	RequiredTag string `json:"require_tag,omitempty"`
 }
 
 // BagRecord is what the catalog knows of one bag.
@@ -53,4 +57,6 @@ type BagRecord struct {
 	Token  uint64 `json:"token,omitempty"`
 	Cap    Cap    `json:"cap,omitzero"`
 	Intent Intent `json:"intent,omitzero"`
+	// RequiredTag is as in a BagSpan.
+	RequiredTag string `json:"require_tag,omitempty"`
 }

@@ -21,6 +21,7 @@ const (
 	IDMismatch   Code = "id_mismatch"  // the request ID was used with other arguments
 	ClaimLost    Code = "claim_lost"   // the claim ran out or has already ended
 	Shadowed     Code = "shadowed"     // a second copy of the job runs, and only that may save
+	WrongTag     Code = "wrong_tag"    // the bag's jobs are only for workers with another tag
 	ScanLost     Code = "scan_lost"    // a scan or watch cannot go on without missing or repeating tuples
 	Overflow     Code = "overflow"     // an add would leave the 64-bit range
 	DiskFull     Code = "disk_full"    // a disk is full, or the space has reached its quota

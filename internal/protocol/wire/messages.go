@@ -345,6 +345,8 @@ type Lease struct {
 	// SecondCopies lets another worker run the job at the same time. An unnamed OpClaim with Offers may then also be given
 	// such a copy, if no job is free. Nodes ignore it in a detached lease, and below Version6.
 	SecondCopies bool `msg:"second_copies,omitempty"`
+	// Tag names the version of the worker's code. See tags.go. Nodes ignore it below Version6.
+	Tag string `msg:"tag,omitempty"`
 	// Holder is the client of a named attempt, whose request has none. Only nodes set it, from cluster version 5 on.
 	Holder uint64 `msg:"holder,omitempty"`
 }
@@ -550,6 +552,9 @@ type Holding struct {
 	SaveAgeMillis uint64 `msg:"save_age_ms,omitempty"`
 	SaveRanMillis uint64 `msg:"save_ran_ms,omitempty"`
 	SaveBytes     uint64 `msg:"save_bytes,omitempty"`
+	// Tag is the claim's, and SaveTag that of the run which made the save.
+	Tag     string `msg:"tag,omitempty"`
+	SaveTag string `msg:"save_tag,omitempty"`
 }
 
 // Value is a large value, or one of its pieces. Shard and Serial name it.

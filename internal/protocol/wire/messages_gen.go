@@ -643,8 +643,8 @@ func (z *Hello) Msgsize() (s int) {
 func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.Shard == 0 {
 		zb0001Len--
@@ -706,8 +706,16 @@ func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.Tag == "" {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
+	if z.SaveTag == "" {
+		zb0001Len--
+		zb0001Mask |= 0x10000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -785,6 +793,16 @@ func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "save_bytes"
 			o = append(o, 0xaa, 0x73, 0x61, 0x76, 0x65, 0x5f, 0x62, 0x79, 0x74, 0x65, 0x73)
 			o = msgp.AppendUint64(o, z.SaveBytes)
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "tag"
+			o = append(o, 0xa3, 0x74, 0x61, 0x67)
+			o = msgp.AppendString(o, z.Tag)
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "save_tag"
+			o = append(o, 0xa8, 0x73, 0x61, 0x76, 0x65, 0x5f, 0x74, 0x61, 0x67)
+			o = msgp.AppendString(o, z.SaveTag)
 		}
 	}
 	return
@@ -898,6 +916,18 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "SaveBytes")
 				return
 			}
+		case "tag":
+			z.Tag, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tag")
+				return
+			}
+		case "save_tag":
+			z.SaveTag, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SaveTag")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -912,7 +942,7 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Holding) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint32Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 9 + msgp.Uint32Size + 9 + msgp.Uint8Size + 9 + msgp.BoolSize + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.Uint32Size + 12 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 9 + msgp.BoolSize + 12 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size
+	s = 3 + 6 + msgp.Uint32Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 9 + msgp.Uint32Size + 9 + msgp.Uint8Size + 9 + msgp.BoolSize + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.Uint32Size + 12 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 9 + msgp.BoolSize + 12 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 4 + msgp.StringPrefixSize + len(z.Tag) + 9 + msgp.StringPrefixSize + len(z.SaveTag)
 	return
 }
 
@@ -948,8 +978,8 @@ func (z Lack) Msgsize() (s int) {
 func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Millis == 0 {
 		zb0001Len--
@@ -983,9 +1013,13 @@ func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Holder == 0 {
+	if z.Tag == "" {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.Holder == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1033,6 +1067,11 @@ func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.SecondCopies)
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "tag"
+			o = append(o, 0xa3, 0x74, 0x61, 0x67)
+			o = msgp.AppendString(o, z.Tag)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "holder"
 			o = append(o, 0xa6, 0x68, 0x6f, 0x6c, 0x64, 0x65, 0x72)
 			o = msgp.AppendUint64(o, z.Holder)
@@ -1107,6 +1146,12 @@ func (z *Lease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "SecondCopies")
 				return
 			}
+		case "tag":
+			z.Tag, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tag")
+				return
+			}
 		case "holder":
 			z.Holder, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -1127,7 +1172,7 @@ func (z *Lease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lease) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 9 + msgp.BoolSize + 7 + msgp.BoolSize + 6 + msgp.BoolSize + 11 + msgp.Uint64Size + 9 + msgp.BoolSize + 6 + msgp.Uint32Size + 14 + msgp.BoolSize + 7 + msgp.Uint64Size
+	s = 1 + 3 + msgp.Uint64Size + 9 + msgp.BoolSize + 7 + msgp.BoolSize + 6 + msgp.BoolSize + 11 + msgp.Uint64Size + 9 + msgp.BoolSize + 6 + msgp.Uint32Size + 14 + msgp.BoolSize + 4 + msgp.StringPrefixSize + len(z.Tag) + 7 + msgp.Uint64Size
 	return
 }
 

@@ -8,6 +8,8 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 
+//msgp:replace TagConsent with:uint8
+
 // Save is a job's progress, as its run sends it in an OpSettle. It needs Version6.
 type Save struct {
 	// Claim is the secret of the run's claim, which is on the request's Shard.
@@ -31,6 +33,9 @@ type Saved struct {
 	Stamp uint64 `msg:"stamp,omitempty"`
 	// Hash is the SHA-256 of a state that was put. An inline one has none.
 	Hash []byte `msg:"hash,omitempty"`
+	// Tag is that of the run which made it. See tags.go.
+	Tag     string     `msg:"tag,omitempty"`
+	Consent TagConsent `msg:"consent,omitempty"`
 
 	// Clients need none of the rest. ID names the job's records on its shard.
 	ID uint64 `msg:"i,omitempty"`

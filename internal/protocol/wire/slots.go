@@ -20,4 +20,9 @@ type SlotReport struct {
 	AgeMillis uint64        `msg:"age_ms,omitempty"`
 	Account   *bill.Account `msg:"account,omitempty"`
 	Speed     *bill.Speed   `msg:"speed,omitempty"`
+	// Tag is that of the loop's leases.
+	Tag string `msg:"tag,omitempty"`
+	// Error, in a last report, is what has ended the loop, and Host is where.
+	Error string `msg:"error,omitempty"`
+	Host  string `msg:"host,omitempty"`
 }

@@ -11,8 +11,8 @@ import (
 func (z *SlotReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.Slots == 0 {
 		zb0001Len--
@@ -41,6 +41,18 @@ func (z *SlotReport) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Speed == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Tag == "" {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
+	if z.Error == "" {
+		zb0001Len--
+		zb0001Mask |= 0x200
+	}
+	if z.Host == "" {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -100,6 +112,21 @@ func (z *SlotReport) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "tag"
+			o = append(o, 0xa3, 0x74, 0x61, 0x67)
+			o = msgp.AppendString(o, z.Tag)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "error"
+			o = append(o, 0xa5, 0x65, 0x72, 0x72, 0x6f, 0x72)
+			o = msgp.AppendString(o, z.Error)
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "host"
+			o = append(o, 0xa4, 0x68, 0x6f, 0x73, 0x74)
+			o = msgp.AppendString(o, z.Host)
 		}
 	}
 	return
@@ -193,6 +220,24 @@ func (z *SlotReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "tag":
+			z.Tag, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tag")
+				return
+			}
+		case "error":
+			z.Error, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Error")
+				return
+			}
+		case "host":
+			z.Host, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Host")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -219,5 +264,6 @@ func (z *SlotReport) Msgsize() (s int) {
 	} else {
 		s += z.Speed.Msgsize()
 	}
+	s += 4 + msgp.StringPrefixSize + len(z.Tag) + 6 + msgp.StringPrefixSize + len(z.Error) + 5 + msgp.StringPrefixSize + len(z.Host)
 	return
 }

@@ -180,6 +180,9 @@ type bag struct {
 type fleet struct {
 	located
 	admin.SlotUse
+	Tags      map[string]int64   `json:"tags,omitempty"`
+	LastError *admin.WorkerError `json:"last_error,omitempty"`
+	Advice    []string           `json:"advice,omitempty"`
 }
 
 type spaceBill struct {
@@ -235,7 +238,7 @@ func serveBags(x *exchange) error {
 	}
 	for _, f := range found.Fleets {
 		if at, ok := locate(f.Space, f.Pattern); ok {
-			reply.Fleets = append(reply.Fleets, fleet{at, f.SlotUse})
+			reply.Fleets = append(reply.Fleets, fleet{at, f.SlotUse, f.Tags, f.LastError, f.Advice(names[f.Space], found.Bags)})
 		}
 	}
 	for _, l := range found.Loads {

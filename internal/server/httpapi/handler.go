@@ -152,6 +152,7 @@ var statuses = map[errcode.Code]int{
 	errcode.TooLarge:       http.StatusRequestEntityTooLarge,
 	errcode.NoSpace:        http.StatusNotFound,
 	errcode.NoValue:        http.StatusNotFound,
+	errcode.WrongTag:       http.StatusConflict,
 	errcode.Conflict:       http.StatusConflict,
 	errcode.Exists:         http.StatusConflict,
 	errcode.IDMismatch:     http.StatusConflict,

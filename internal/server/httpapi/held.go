@@ -21,6 +21,7 @@ type heldJob struct {
 	Priority  uint8           `json:"priority,omitempty"`
 	Detached  bool            `json:"detached,omitempty"`
 	Gone      bool            `json:"gone,omitempty"`
+	Tag       string          `json:"tag,omitempty"`
 	Saved     *heldSave       `json:"saved,omitempty"`
 }
 
@@ -28,14 +29,15 @@ type heldSave struct {
 	Size      uint64 `json:"size"`
 	RanMillis uint64 `json:"ran_ms"`
 	AgeMillis uint64 `json:"age_ms"`
+	Tag       string `json:"tag,omitempty"`
 }
 
 func (p printer) replyHeld(_ *wire.Request, reply *wire.Reply) json.RawMessage {
 	jobs, batch := make([]heldJob, len(reply.Held)), reply.Tuples
 	for i, h := range reply.Held {
-		jobs[i] = heldJob{p(nil, batch), "", h.Host, h.Process, h.AgeMillis, h.Failures + 1, h.Priority, h.Detached, h.Gone, nil}
+		jobs[i] = heldJob{p(nil, batch), "", h.Host, h.Process, h.AgeMillis, h.Failures + 1, h.Priority, h.Detached, h.Gone, h.Tag, nil}
 		if h.HasSave {
-			jobs[i].Saved = &heldSave{h.SaveBytes, h.SaveRanMillis, h.SaveAgeMillis}
+			jobs[i].Saved = &heldSave{h.SaveBytes, h.SaveRanMillis, h.SaveAgeMillis, h.SaveTag}
 		}
 		_, batch = tuple.Cut(batch)
 		if h.Secret != 0 {

@@ -188,6 +188,7 @@ paths:
                 lease_ms: {type: integer, minimum: 1000, maximum: 604800000, default: 10000}
                 max_age_ms: {type: integer, minimum: 1, maximum: 604800000, description: Ends the claim however often it is renewed.}
                 tries: {type: integer, minimum: 1, default: 5, description: This many failed tries park the job.}
+                tag: {type: string, description: "Names the version of the worker's code, which a bag may require."}
                 reads: {type: array, maxItems: 16, description: Patterns to read for each job., items: {$ref: "#/components/schemas/Template"}}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
@@ -332,6 +333,7 @@ paths:
                   oneOf: [{type: integer, minimum: 1, maximum: 100000}, {type: string, enum: [all]}]
                 field: {type: integer, minimum: 1, maximum: 63, description: "The int or float field to rank by, counted from 0. The default is the last."}
                 lowest: {type: boolean, description: Lower is better.}
+                require_tag: {type: string, description: "Gives the bag's jobs only to claims with this tag, or to any if it is empty."}
                 confirm: {type: boolean, description: Lets keep delete tuples that are stored already.}
                 version: {$ref: "#/components/schemas/Version"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
@@ -967,6 +969,7 @@ components:
         priority: {$ref: "#/components/schemas/Priority"}
         detached: {type: boolean}
         gone: {type: boolean, description: "Given if the worker is connected to no node, so that the claim is running out."}
+        tag: {type: string}
         saved: {$ref: "#/components/schemas/Saved"}
     Saved:
       type: object
@@ -977,6 +980,7 @@ components:
         size: {type: integer}
         ran_ms: {type: integer, description: All the run time that the state embodies.}
         age_ms: {type: integer, description: Only held gives it.}
+        tag: {type: string, description: That of the worker which saved. Only held gives it.}
     OverdueJob:
       type: object
       description: A tuple over 512 bytes is left out, with its text.
@@ -1038,6 +1042,7 @@ components:
         width: {$ref: "#/components/schemas/Width"}
         shards: {type: array, items: {type: integer}, description: "Where the bag's tuples may be, its home first."}
         draining: {type: array, items: {type: integer}, description: Those that take no new tuples.}
+        require_tag: {type: string}
         keep: {type: integer, description: Present if the bag keeps only this many of its best tuples.}
         field: {type: integer}
         lowest: {type: boolean}
@@ -1132,6 +1137,7 @@ components:
         longest: {type: array, maxItems: 5, items: {$ref: "#/components/schemas/OverdueJob"}, description: "The oldest claims, while too few lengths are known to call any overdue."}
         youngest_ms: {type: integer, description: About the age of the newest claim.}
         paused: {type: boolean, description: "Given while the bag is paused."}
+        require_tag: {type: string, description: Only workers with this tag get its jobs.}
         over_quota: {type: boolean, description: "Given while its space's quota refuses claims."}
         retries: {type: boolean, description: "Given if a job waits for another try, after it failed or lost its worker."}
         at_least: {type: boolean, description: "Given if a shard had too many claims to look at, so that workers and overdue may be too low."}
@@ -1168,5 +1174,5 @@ components:
       additionalProperties: false
       required: [code, message]
       properties:
-        code: {type: string, enum: [invalid, too_large, no_space, no_value, exists, conflict, id_mismatch, claim_lost, shadowed, scan_lost, overflow, jobs_left, no_jobs, past_unknown, disk_full, overloaded, unauthorized, forbidden, version, timeout, unavailable, outcome_unknown]}
+        code: {type: string, enum: [invalid, too_large, no_space, no_value, exists, conflict, id_mismatch, claim_lost, shadowed, wrong_tag, scan_lost, overflow, jobs_left, no_jobs, past_unknown, disk_full, overloaded, unauthorized, forbidden, version, timeout, unavailable, outcome_unknown]}
         message: {type: string}

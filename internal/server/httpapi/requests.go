@@ -70,6 +70,7 @@ func readBagSettings(m *members, r *wire.Request) {
 	m.decode("field", &choice.Field, "a whole number")
 	m.decode("lowest", &choice.Lowest, "true or false")
 	m.decode("confirm", &choice.Confirm, "true or false")
+	m.decode("require_tag", &choice.RequiredTag, "a string")
 	choice.Version = m.version()
 	r.Body, _ = json.Marshal(choice) // plain data
 }
@@ -157,6 +158,7 @@ func readLease(m *members, r *wire.Request) {
 		MaxAgeMillis: m.number("max_age_ms", 1, longest),
 		Tries:        uint32(m.number("tries", 1, math.MaxUint32)),
 	}
+	m.decode("tag", &r.Lease.Tag, "a string")
 }
 
 func readClaim(m *members, r *wire.Request) {

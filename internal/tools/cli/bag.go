@@ -19,9 +19,10 @@ func newBagCommand() *cobra.Command {
 func newBagSetCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "set PATTERN",
-		Short: "Choose whether a bag may spread over several shards, or keeps only its best tuples",
+		Short: "Choose how far a bag spreads, which tuples it keeps, and which workers get its jobs",
 		Example: `  shardline bag set '("job", ?int, ?string)' --ordered
-  shardline bag set '("result", ?int, ?float)' --keep 10000 --field 2 --lowest`,
+  shardline bag set '("result", ?int, ?float)' --keep 10000 --field 2 --lowest
+  shardline bag set '("job", ?int, ?string)' --require-tag v2`,
 	}
 	set := cmd.Flags()
 	chosen := map[shardline.Width]*bool{
@@ -37,7 +38,11 @@ func newBagSetCommand() *cobra.Command {
 	set.IntVar(&settings.Field, "field", 0, "the int or float `field` to rank by, counted from 0 (default: the last)")
 	set.BoolVar(&settings.Lowest, "lowest", false, "lower is better")
 	set.BoolVarP(&settings.Confirm, "yes", "y", false, "let --keep delete tuples that are stored already")
-	cmd.MarkFlagsOneRequired("wide", "ordered", "auto", "keep")
+	set.Func("require-tag", "give jobs only to workers with this `tag`, or with '' to any", func(tag string) error {
+		settings.RequireTag = &tag
+		return nil
+	})
+	cmd.MarkFlagsOneRequired("wide", "ordered", "auto", "keep", "require-tag")
 	cmd.MarkFlagsMutuallyExclusive("wide", "ordered", "auto")
 	return patternCommand(cmd, func(flags *clientFlags, pattern *tuple.Pattern) error {
 		if set.Changed("field") && settings.Field == 0 {
@@ -89,6 +94,9 @@ func describeBag(info shardline.BagInfo) string {
 	}
 	if info.Keep > 0 {
 		text += ", keeps " + describeCap(info.BagSettings)
+	}
+	if info.RequireTag != nil {
+		text += ", requires the tag " + *info.RequireTag
 	}
 	if info.Pending != nil {
 		text += ", will keep " + describeCap(*info.Pending) + " once all shards have agreed"

@@ -30,20 +30,22 @@ type heldRow struct {
 	Priority  int       `json:"priority,omitempty"`
 	Detached  bool      `json:"detached,omitempty"`
 	Gone      bool      `json:"gone,omitempty"`
+	Tag       string    `json:"tag,omitempty"`
 	Saved     *heldSave `json:"saved,omitempty"`
 }
 
 type heldSave struct {
-	Size      int64 `json:"size"`
-	RanMillis int64 `json:"ran_ms"`
-	AgeMillis int64 `json:"age_ms"`
+	Size      int64  `json:"size"`
+	RanMillis int64  `json:"ran_ms"`
+	AgeMillis int64  `json:"age_ms"`
+	Tag       string `json:"tag,omitempty"`
 }
 
 func newHeldCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "held PATTERN",
 		Short: "List claimed jobs with their workers, or take them back",
-		Long: `List the claimed matches, oldest first, with each one's host, process, age and tries,
+		Long: `List the claimed matches, oldest first, with each one's host, process, age, tries and tag,
 and the age and size of its last save.
 With --take-back, end those claims instead, and print how many. Their jobs are served next, and lose no try.
 The workers are not stopped, but their results for these jobs are refused.`,
@@ -101,15 +103,22 @@ func printHeld(cmd *cobra.Command, flags *clientFlags, jobs []shardline.HeldJob)
 	if slices.ContainsFunc(jobs, func(job shardline.HeldJob) bool { return job.Save != nil }) {
 		savedHeading, unsaved = "SAVED\t", "-\t"
 	}
+	tagHeading := ""
+	if slices.ContainsFunc(jobs, func(job shardline.HeldJob) bool { return job.Tag != "" }) {
+		tagHeading = "TAG\t"
+	}
 	if len(jobs) > 0 && !flags.json {
-		_, _ = fmt.Fprintln(columns, "HOST\tPROCESS\tAGE\tTRIES\t"+savedHeading+"JOB")
+		_, _ = fmt.Fprintln(columns, "HOST\tPROCESS\tAGE\tTRIES\t"+tagHeading+savedHeading+"JOB")
 	}
 	for _, job := range jobs { // out.Flush reports the errors
 		encoded := encodeChecked(job.Tuple)
-		row, saved := heldRow{encoded, job.Host, job.Process, job.Age.Milliseconds(), job.Tries, job.Priority, job.Detached, job.Gone, nil}, unsaved
+		row, saved := heldRow{encoded, job.Host, job.Process, job.Age.Milliseconds(), job.Tries, job.Priority, job.Detached, job.Gone, job.Tag, nil}, unsaved
 		if save := job.Save; save != nil {
-			row.Saved = &heldSave{save.Bytes, save.RunTime.Milliseconds(), save.Age.Milliseconds()}
-			saved = fmt.Sprintf("%s, %s ago\t", humanize.IBytes(uint64(save.Bytes)), roughly(save.Age))
+			row.Saved = &heldSave{save.Bytes, save.RunTime.Milliseconds(), save.Age.Milliseconds(), save.Tag}
+			if saved = fmt.Sprintf("%s, %s ago", humanize.IBytes(uint64(save.Bytes)), roughly(save.Age)); save.Tag != job.Tag {
+				saved += ", by " + cmp.Or(save.Tag, "no tag")
+			}
+			saved += "\t"
 		}
 		if flags.json {
 			_ = lines.Encode(row)
@@ -119,7 +128,11 @@ func printHeld(cmd *cobra.Command, flags *clientFlags, jobs []shardline.HeldJob)
 		if job.Gone {
 			worker += " (gone)"
 		}
-		_, _ = fmt.Fprintf(columns, "%s\t%s\t%d\t%s%s\n", worker, roughly(job.Age), job.Tries, saved, notation.Text(encoded))
+		tag := ""
+		if tagHeading != "" {
+			tag = cmp.Or(job.Tag, "-") + "\t"
+		}
+		_, _ = fmt.Fprintf(columns, "%s\t%s\t%d\t%s%s%s\n", worker, roughly(job.Age), job.Tries, tag, saved, notation.Text(encoded))
 	}
 	_ = columns.Flush()
 	return out.Flush()

@@ -70,6 +70,12 @@ func printTries(cmd *cobra.Command, flags *clientFlags, tries []shardline.Try) e
 		job := encodeChecked(t.Job)
 		text := fmt.Sprintf("%s try %d %s on %s: started %s, took %v", notation.Text(job), t.Number, t.Ending, t.Host,
 			t.Started.Format(time.DateTime), t.Wall.Round(time.Millisecond))
+		if t.Allocation != "" {
+			text += ", in " + t.Allocation
+		}
+		if t.Tag != "" {
+			text += ", with the tag " + t.Tag
+		}
 		if t.CPU > 0 || t.PeakBytes > 0 {
 			text += fmt.Sprintf(", used %v of processor time", t.CPU.Round(time.Millisecond))
 		}
@@ -82,6 +88,7 @@ func printTries(cmd *cobra.Command, flags *clientFlags, tries []shardline.Try) e
 		err := flags.report(cmd, map[string]any{
 			"tuple": jsonTuple(job), "ending": t.Ending, "number": t.Number, "host": t.Host, "started": float64(t.Started.UnixMicro()) / 1e6,
 			"seconds": t.Wall.Seconds(), "cpu_seconds": t.CPU.Seconds(), "peak_bytes": t.PeakBytes, "batch": t.Batch, "error": t.Error, "output": t.Output,
+			"tag": t.Tag, "allocation": t.Allocation,
 		}, "%s", indent(strings.TrimSpace(text+"\n"+strings.TrimSpace(t.Error+"\n"+t.Output))))
 		if err != nil {
 			return err

@@ -33,7 +33,15 @@ type statusReport struct {
 	Spaces  []spaceReport    `json:"spaces"`
 	Loads   []loader.Pending `json:"unfinished_loads,omitempty"`
 	Paused  []pauseReport    `json:"paused,omitempty"`
+	Tags    []tagsReport     `json:"tags,omitempty"`
 	at      time.Time
+}
+
+// tagsReport counts the workers of one pattern by their tags.
+type tagsReport struct {
+	Space   string           `json:"space"`
+	Pattern jsonTuple        `json:"pattern"`
+	Workers map[string]int64 `json:"workers"`
 }
 
 type pauseReport struct {
@@ -158,7 +166,7 @@ func readStatus(ctx context.Context, cmd *cobra.Command, flags *clientFlags, spa
 		bagsErr, spacesErr error
 		calls              sync.WaitGroup
 	)
-	calls.Go(func() { bagsErr = callAdmin(brief, space, admin.ListBags, &bags) })
+	calls.Go(func() { bagsErr = space.Session.Admin(brief, admin.ListBags, admin.BagsQuery{Fleets: true}, &bags) })
 	calls.Go(func() {
 		spacesErr = callAdmin(brief, space, admin.ListSpaces, &spaces)
 		if slices.ContainsFunc(spaces, func(s admin.Space) bool { return s.MaxBytes > 0 }) {
@@ -219,6 +227,13 @@ func (r *statusReport) addBags(bags admin.Bags, spaces []admin.Space) {
 			row := bagReport{Bag: bag, Space: name, Pattern: bag.Pattern}
 			row.Oldest, row.Longest = reportJobs(bag.Oldest), reportJobs(bag.Longest)
 			r.Bags = append(r.Bags, row)
+		}
+	}
+	for _, fleet := range bags.Fleets {
+		if name, ok := names[fleet.Space]; ok {
+			if r.Advice = append(r.Advice, fleet.Advice(name, bags.Bags)...); len(fleet.Tags) > 0 {
+				r.Tags = append(r.Tags, tagsReport{name, fleet.Pattern, fleet.Tags})
+			}
 		}
 	}
 	stored := mismatch.NewUnfinishedIndex(bags.Bags)

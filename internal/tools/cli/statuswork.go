@@ -35,6 +35,25 @@ func workText(bags []bagReport) (sections []string) {
 	return []string{table(header, rows)}
 }
 
+// tagsText returns a section on the tags that workers have and that bags require, if there are any.
+func tagsText(fleets []tagsReport, bags []bagReport) (sections []string) {
+	var rows []string
+	for _, bag := range bags {
+		if bag.RequiredTag != "" {
+			rows = append(rows, fmt.Sprintf("%s\t%s\t%s\trequired", bag.Space, tupleCell(notation.Text(bag.Pattern)), bag.RequiredTag))
+		}
+	}
+	for _, fleet := range fleets {
+		for _, tag := range slices.Sorted(maps.Keys(fleet.Workers)) {
+			rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d", fleet.Space, tupleCell(notation.Text(fleet.Pattern)), tag, fleet.Workers[tag]))
+		}
+	}
+	if rows == nil {
+		return nil
+	}
+	return []string{table("SPACE\tJOBS\tTAG\tWORKERS", rows)}
+}
+
 // overdueText returns a section on the jobs that have run far longer than the rest, if there are any.
 func overdueText(bags []bagReport) (sections []string) {
 	var rows []string

@@ -207,11 +207,12 @@ class Space:
         lease: float | None = None,
         max_age: float | None = None,
         tries: int | None = None,
+        tag: str | None = None,
         detached: bool = False,
         id: str | None = None,
         timeout: float | None = None,
     ) -> Job:
-        terms = lease_terms(lease, max_age, tries, detached)
+        terms = lease_terms(lease, max_age, tries, tag, detached)
         _, steps = claims.claim_with_reads(self.name, pattern, 1, terms, reads, id, timeout)
         return Job(self, (await self._drive(steps))[0])
 
@@ -222,10 +223,11 @@ class Space:
         lease: float | None = None,
         max_age: float | None = None,
         tries: int | None = None,
+        tag: str | None = None,
         detached: bool = False,
         timeout: float | None = None,
     ) -> Job | None:
-        terms = lease_terms(lease, max_age, tries, detached)
+        terms = lease_terms(lease, max_age, tries, tag, detached)
         attempts = TryClaim(self.name, pattern, terms, reads, timeout)
         claimed = await self._drive(attempts.steps())
         return None if claimed is None else Job(self, claimed)
@@ -238,11 +240,12 @@ class Space:
         lease: float | None = None,
         max_age: float | None = None,
         tries: int | None = None,
+        tag: str | None = None,
         detached: bool = False,
         id: str | None = None,
         timeout: float | None = None,
     ) -> list[Job]:
-        terms = lease_terms(lease, max_age, tries, detached)
+        terms = lease_terms(lease, max_age, tries, tag, detached)
         _, steps = claims.claim_with_reads(self.name, pattern, limit, terms, reads, id, timeout)
         return [Job(self, claimed) for claimed in await self._drive(steps)]
 
@@ -275,8 +278,9 @@ class Space:
         lease: float | None = None,
         max_age: float | None = None,
         tries: int | None = None,
+        tag: str | None = None,
     ) -> AsyncGenerator[Job, None]:
-        terms = lease_terms(lease, max_age, tries)
+        terms = lease_terms(lease, max_age, tries, tag)
         options = check_options(
             self.name,
             pattern,
@@ -333,11 +337,12 @@ class Space:
         lease: float | None = None,
         max_age: float | None = None,
         tries: int | None = None,
+        tag: str | None = None,
     ) -> None:
         from ._work.launcher import Launcher
         from ._work.options import work_arguments
 
-        terms = lease_terms(lease, max_age, tries)
+        terms = lease_terms(lease, max_age, tries, tag)
         options = check_options(
             self.name,
             pattern,
@@ -391,6 +396,7 @@ class Space:
         field: int | None = None,
         lowest: bool = False,
         confirm: bool = False,
+        require_tag: str | None = None,
         timeout: float | None = None,
     ) -> BagInfo:
         steps = bags.choose(
@@ -401,6 +407,7 @@ class Space:
             field=field,
             lowest=lowest,
             confirm=confirm,
+            require_tag=require_tag,
             timeout=timeout,
         )
         return await self._drive(steps)

@@ -55,6 +55,12 @@ class Conflict(Refused):
     code = "conflict"
 
 
+class WrongTag(Refused):
+    """The bag gives its jobs only to workers with another tag."""
+
+    code = "wrong_tag"
+
+
 class IDMismatch(Refused):
     """The request ID was used before with other arguments."""
 

@@ -16,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/bill"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -41,7 +42,7 @@ func patienceFor(period time.Duration) time.Duration { return period + 20*time.S
 // Room has what one gateway knows of its workers.
 type Room struct {
 	*kernel.Gateway
-	uses map[kernel.QueryKey]*admin.SlotUse
+	uses map[kernel.QueryKey]*fleet
 	// loops are by connection, and number loopCount.
 	loops     map[*kernel.Client][]*loop
 	loopCount int
@@ -52,7 +53,13 @@ type Room struct {
 
 // New returns a room that has heard no report.
 func New(g *kernel.Gateway) *Room {
-	return &Room{Gateway: g, uses: map[kernel.QueryKey]*admin.SlotUse{}, loops: map[*kernel.Client][]*loop{}, outboxes: map[uint64]*outbox{}}
+	return &Room{Gateway: g, uses: map[kernel.QueryKey]*fleet{}, loops: map[*kernel.Client][]*loop{}, outboxes: map[uint64]*outbox{}}
+}
+
+// fleet is the sums of the loops of one pattern, and the last error of one, which came at failedAt.
+type fleet struct {
+	admin.Fleet
+	failedAt time.Duration
 }
 
 // loop is a loop's last report.
@@ -60,7 +67,7 @@ type loop struct {
 	wire.SlotReport
 	space uint64
 	// use is the sums that include it. It is nil if its pattern is not shown.
-	use             *admin.SlotUse
+	use             *fleet
 	heardAt, period time.Duration
 	// busyShare is that of its slots. A freeze does not change it.
 	busyShare float64
@@ -74,6 +81,7 @@ type loop struct {
 func (l *loop) add(change admin.SlotUse) {
 	if l.use != nil {
 		l.use.Add(change)
+		l.use.CountTag(l.Tag, change.Workers)
 	}
 }
 
@@ -89,16 +97,16 @@ func (g *Room) leave(l *loop) {
 }
 
 // useOf returns nil for a pattern that is not shown.
-func (g *Room) useOf(space uint64, pattern []byte) *admin.SlotUse {
+func (g *Room) useOf(space uint64, pattern []byte) *fleet {
 	key := kernel.QueryKey{Space: space, Pattern: string(pattern[:min(len(pattern), fleetPatternBytes+1)])}
 	if g.uses[key] != nil || len(pattern) > fleetPatternBytes {
 		return g.uses[key]
 	}
 	if len(g.uses) == mostFleets {
-		maps.DeleteFunc(g.uses, func(_ kernel.QueryKey, use *admin.SlotUse) bool { return use.Workers == 0 })
+		maps.DeleteFunc(g.uses, func(_ kernel.QueryKey, use *fleet) bool { return use.Workers == 0 })
 	}
 	if _, err := tuple.ParsePattern(pattern); err == nil && len(g.uses) < mostFleets {
-		g.uses[key] = new(admin.SlotUse)
+		g.uses[key] = &fleet{Fleet: admin.Fleet{Space: space, Pattern: []byte(key.Pattern)}}
 	}
 	return g.uses[key]
 }
@@ -107,7 +115,8 @@ func (g *Room) useOf(space uint64, pattern []byte) *admin.SlotUse {
 func (g *Room) HearSlotReport(c *kernel.Client, r *wire.Request, answer func(body []byte)) {
 	l := &loop{space: r.Space, heardAt: g.Env.Now(), trouble: g.trouble}
 	err := wire.Decode(r.Body, &l.SlotReport)
-	if err != nil || !(0 <= l.Busy && l.Busy <= l.Slots && l.Slots <= math.MaxUint32) || l.Account != nil && !l.Account.IsPlausible() {
+	if err != nil || !(0 <= l.Busy && l.Busy <= l.Slots && l.Slots <= math.MaxUint32) || l.Account != nil && !l.Account.IsPlausible() ||
+		wire.CheckTag(l.Tag) != nil || len(l.Error)+len(l.Host) > 2*limits.ErrorBytes {
 		answer(nil)
 		return
 	}
@@ -129,6 +138,9 @@ func (g *Room) HearSlotReport(c *kernel.Client, r *wire.Request, answer func(bod
 	}
 	c.IsBilled = c.IsBilled || l.Account != nil
 	if l.IsLast {
+		if l.Error != "" && l.use != nil {
+			l.use.LastError, l.use.failedAt = &admin.WorkerError{Text: l.Error, Host: l.Host}, l.heardAt
+		}
 		l.add(admin.SlotUse{Left: 1})
 		release := sync.OnceFunc(func() { answer(nil) })
 		g.closeAccount(l, 0).whenPosted(release)
@@ -138,10 +150,10 @@ func (g *Room) HearSlotReport(c *kernel.Client, r *wire.Request, answer func(bod
 	g.enter(c, l)
 	g.Later(patienceFor(l.period), func() { g.freeze(l) })
 	if box := g.outboxFor(l); box != nil {
-		fleet := xxhash.Sum64(r.Pattern)
+		id := xxhash.Sum64(r.Pattern)
 		box.add(command.PostedAccount{Account: *l.Account})
-		box.addSpeed(fleet, l)
-		advice.IsBusy, advice.UsualMicros = box.isBusy, box.usual[fleet]
+		box.addSpeed(id, l)
+		advice.IsBusy, advice.UsualMicros = box.isBusy, box.usual[id]
 	}
 	answer(wire.Append(nil, &advice))
 }
@@ -223,7 +235,12 @@ func (g *Room) Fleets() (fleets []admin.Fleet) {
 	for _, key := range slices.SortedFunc(maps.Keys(g.uses), func(a, b kernel.QueryKey) int {
 		return cmp.Or(cmp.Compare(a.Space, b.Space), cmp.Compare(a.Pattern, b.Pattern))
 	}) {
-		fleets = append(fleets, admin.Fleet{Space: key.Space, Pattern: []byte(key.Pattern), SlotUse: *g.uses[key]})
+		share := g.uses[key].Fleet
+		if share.Tags = maps.Clone(share.Tags); share.LastError != nil {
+			share.LastError = new(*share.LastError)
+			share.LastError.AgeMillis = uint64((g.Env.Now() - g.uses[key].failedAt).Milliseconds())
+		}
+		fleets = append(fleets, share)
 	}
 	return fleets
 }

@@ -132,8 +132,10 @@ func sumFleets(shares []admin.Fleet) []admin.Fleet {
 	sums := map[kernel.QueryKey]admin.Fleet{}
 	for _, share := range shares {
 		key := kernel.QueryKey{Space: share.Space, Pattern: string(share.Pattern)}
-		share.Add(sums[key].SlotUse)
-		sums[key] = share
+		sum := sums[key]
+		sum.Space, sum.Pattern = share.Space, share.Pattern
+		sum.Merge(share)
+		sums[key] = sum
 	}
 	return appendSorted(nil, sums)
 }

@@ -153,6 +153,9 @@ func (r *Request) LeaseTerms() (terms wire.Lease) {
 	}
 	terms.Ahead, terms.Holder = terms.Ahead && r.Op == wire.OpSettle, 0
 	terms.SecondCopies = terms.SecondCopies && !terms.Detached && r.Gateway.ClusterVersion() >= wire.Version6
+	if terms.Tag != "" && r.Gateway.ClusterVersion() < wire.Version6 {
+		terms.Tag = ""
+	}
 	return terms
 }
 

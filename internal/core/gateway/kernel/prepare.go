@@ -154,7 +154,7 @@ func (r *Request) checkOptions() error {
 	if ms := r.Lease.Millis; ms != 0 && ms < shortest || ms > longest || r.Lease.MaxAgeMillis > longest {
 		return errcode.New(errcode.Invalid, "a lease is at least %v, and a lease or maximum age at most %v", limits.MinLease, limits.MaxLease)
 	}
-	return nil
+	return wire.CheckTag(r.Lease.Tag)
 }
 
 func areaAllows(area wire.Area, op wire.Op) bool {

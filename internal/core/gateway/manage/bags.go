@@ -28,7 +28,7 @@ func (o *bagShow) Start() {
 // findBagSpan asks the bag's home for its parts and its cap.
 func findBagSpan(r *kernel.Request, found func(admin.BagSpan), refused func(*command.Outcome)) {
 	view, home := r.Gateway.Cluster.View(), r.Span.Home()
-	span, pending := admin.BagSpan{Width: view.Width(r.Space, r.Signature), Shards: []uint32{home}}, 2
+	span, pending := admin.BagSpan{Width: view.Width(r.Space, r.Signature), Shards: []uint32{home}, RequiredTag: view.RequiredTag(r.Space, r.Signature)}, 2
 	ask := func(c command.Command, hear func(*command.Answer)) {
 		r.Call(home, c, func(a *command.Answer) {
 			if a.Outcome.Status != command.Done {
@@ -94,18 +94,24 @@ func (o *bagSet) Validate(*kernel.Preparer) error {
 	if err == nil {
 		o.cap, err = o.choice.Cap(signature)
 	}
+	if err == nil && o.choice.RequiredTag != nil {
+		err = wire.CheckTag(*o.choice.RequiredTag)
+	}
 	return err
 }
 
 func (o *bagSet) Start() {
-	if o.cap.Serial == 0 {
+	if o.cap.Serial == 0 && o.choice.RequiredTag == nil {
 		o.record(func() { o.awaitHome(func(span admin.BagSpan) { replyBagSpan(&o.Request, span) }) })
 		return
 	}
 	o.afterCallersVersion(func() {
-		if o.Gateway.ClusterVersion() < wire.Version6 && o.cap.Keep > 0 {
+		switch {
+		case o.Gateway.ClusterVersion() < wire.Version6 && (o.cap.Keep > 0 || o.choice.RequiredTag != nil):
 			o.Fail(wire.ErrNeedsUpgrade)
-		} else {
+		case o.cap.Serial == 0:
+			o.record(o.enforceAndReply)
+		default:
 			o.checkCap(func() { o.record(o.awaitCap) })
 		}
 	})

@@ -39,6 +39,8 @@ const (
 	Wide
 	// OverQuota is only the Ending of a Close, from version 4 on. It refuses a request for a space's quota.
 	OverQuota
+	// WrongTag is only the Ending of a Close, from version 6 on. It refuses a claim whose tag its bag does not allow.
+	WrongTag
 )
 
 // Outcome is the part of an answer that a shard records for retries.
@@ -79,7 +81,7 @@ type Outcome struct {
 func (o *Outcome) LeavesNameOpen() bool {
 	code := errcode.Code(o.Code)
 	return o.Status == Cancelled || o.Status == Undecided || o.Status == FromLoad ||
-		code == errcode.DiskFull || code == errcode.Overloaded || o.Message == ErrTakesMember.Message || o.Message == ErrTakesSaved.Message
+		code == errcode.DiskFull || code == errcode.Overloaded || code == errcode.WrongTag || o.Message == ErrTakesMember.Message || o.Message == ErrTakesSaved.Message
 }
 
 // Rows returns the tuples as rows.

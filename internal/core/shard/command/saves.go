@@ -41,6 +41,7 @@ const (
 	SaveDiskFull
 	SaveLacksValue
 	SaveKeepsTooMany
+	SaveWrongTag
 )
 
 // Err returns what a client is told.
@@ -55,6 +56,8 @@ func (r SaveRefusal) Err() *errcode.Error {
 		return errcode.New(errcode.DiskFull, "a disk of the job's shard is nearly full"+isWhole)
 	case SaveLacksValue:
 		return errcode.New(errcode.NoValue, "the save names no state that its claim has put and sealed"+isWhole)
+	case SaveWrongTag:
+		return errcode.New(errcode.Invalid, "the job's progress was saved with another tag; fail the job, which parks it"+isWhole)
 	case SaveKeepsTooMany:
 		return errcode.New(errcode.TooLarge, "a job's saves may keep at most %d values"+isWhole, limits.JobValues)
 	default:

@@ -105,13 +105,12 @@ func (l *leader) noteGrowth(c *call, outcome *command.Outcome) {
 		}
 	}
 	c.grant.Release()
-	c.explainRefusal(outcome)
 	l.quotas.Of(command.OwnSpace(c.Space)).NoteChange()
 }
 
-// explainRefusal names the quota in an outcome, of which the replicas know only that it lacked room.
+// explainRefusal names the quota or the tag in an outcome, of which the replicas know only the code.
 func (c *call) explainRefusal(outcome *command.Outcome) {
-	if c.refusal != "" && outcome.Code == string(errcode.DiskFull) {
-		outcome.Message, outcome.IsForQuota = c.refusal, true
+	if code := errcode.Code(outcome.Code); c.refusal != "" && (code == errcode.DiskFull || code == errcode.WrongTag) {
+		outcome.Message, outcome.IsForQuota = c.refusal, code == errcode.DiskFull
 	}
 }

@@ -81,6 +81,7 @@ func (l *leader) propose(c *call) {
 	if defers := handlers[c.Kind].defers; defers != nil && defers(l, c) {
 		return
 	}
+	l.withholdJobsForTag(c)
 	if l.host.memory.claimsFull {
 		l.withholdJobs(c)
 	}

@@ -17,6 +17,8 @@ func (l *leader) getState(c *call, asked *command.GetState) {
 		return
 	}
 	switch saved := l.machine.SaveOf(claim); {
+	case saved.RefusalOf(claim.Lease().Tag) != nil:
+		c.Answer(command.Refuse(saved.RefusalOf(claim.Lease().Tag)))
 	case asked.Number == 0:
 		c.Answer(command.Outcome{Status: command.Done, Notes: []wire.Note{{Saved: saved}}})
 	case saved == nil || saved.Number != asked.Number:

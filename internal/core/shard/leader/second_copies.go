@@ -55,7 +55,7 @@ func (l *leader) mayCopyJob(holder uint64) bool {
 func (l *leader) describeCopy(c *call, asked *command.ClaimCopy) { c.Lease = &asked.Lease }
 
 func (l *leader) serveClaimCopy(c *call, asked *command.ClaimCopy) {
-	if !l.mayCopyJob(asked.Holder) {
+	if !l.mayCopyJob(asked.Holder) || l.refusalOfTag(c.Space, l.machine.Claim(asked.Holder).Bag().Signature(), asked.Lease.Tag) != "" {
 		l.match.ProposeEnding(&c.matching, command.Missed)
 		return
 	}

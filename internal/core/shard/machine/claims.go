@@ -192,6 +192,9 @@ func (m *Machine) fail(claim *Claim, reason string, delayMillis uint64) (parked 
 
 // failTry is fail for a job that has so many tries.
 func (m *Machine) failTry(claim *Claim, reason string, delayMillis uint64, tries uint32) (parked bool) {
+	if isConflict, parked := m.parkForTag(claim); isConflict {
+		return parked
+	}
 	if m.OnFail != nil && !claim.IsCopy() {
 		m.OnFail(claim.Bag().Plain(), reason)
 	}

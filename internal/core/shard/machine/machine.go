@@ -249,6 +249,8 @@ func (m *Machine) close(c *command.Close, _ *command.Pick) command.Outcome {
 			"the claimed jobs fill their share of the memory of shard %d's node; finish some, or raise --memory", m.shard))
 	case command.OverQuota:
 		return command.Refuse(errcode.New(errcode.DiskFull, "the space has reached its quota; take tuples out, or have the quota raised"))
+	case command.WrongTag:
+		return command.Refuse(errcode.New(errcode.WrongTag, "the bag requires another tag"))
 	case command.TargetFull:
 		return command.Refuse(errcode.New(errcode.DiskFull,
 			"a disk of a shard that the tuples may go to is nearly full; take tuples out, drop a space or free some room"))

@@ -39,6 +39,8 @@ func (m *Machine) storeSave(space uint64, save *command.Save) (refusal command.S
 	case m.madeLastSave(claim) && save.Serial <= note.Saved.Serial: // This state or a later one is stored.
 	case !m.maySave(claim):
 		refusal = command.SaveShadowed
+	case note.Saved.RefusalOf(claim.Lease().Tag) != nil:
+		refusal = command.SaveWrongTag
 	case save.Refusal != 0:
 		refusal = save.Refusal
 	case save.Put != 0 && put == nil:
@@ -46,7 +48,7 @@ func (m *Machine) storeSave(space uint64, save *command.Save) (refusal command.S
 	case note.Saved != nil && int(note.Saved.Kept)+len(sealed) > limits.JobValues:
 		refusal = command.SaveKeepsTooMany
 	default:
-		state := saves.State{Inline: save.State, Serial: save.Serial, RanMillis: save.RanMillis, Stamp: m.Stamp}
+		state := saves.State{Inline: save.State, Serial: save.Serial, RanMillis: save.RanMillis, Stamp: m.Stamp, Tag: claim.Lease().Tag}
 		if put != nil {
 			state.Value = new(m.storeForSave(put))
 		}

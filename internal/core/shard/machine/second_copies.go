@@ -21,7 +21,7 @@ import (
 // claimCopy makes a second claim on a job, in place of the one that it may have.
 func (m *Machine) claimCopy(c *command.ClaimCopy, _ *command.Pick) command.Outcome {
 	holder, pair := m.ClaimIn(c.Space, c.Holder), m.copies.Of(c.Holder)
-	if holder == nil || !holder.run.lease.SecondCopies || !c.Lease.SecondCopies ||
+	if holder == nil || !holder.run.lease.SecondCopies || !c.Lease.SecondCopies || wire.TagsConflict(holder.run.lease.Tag, c.Lease.Tag) ||
 		pair.Holder != c.Holder || pair.Copy != c.Replaces || pair.IsOutOfTries || m.hasMostClaims(c.Space) {
 		return command.Outcome{Status: command.Missed}
 	}

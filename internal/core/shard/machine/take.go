@@ -93,6 +93,7 @@ func (m *Machine) takeFromBag(c *command.Take, pick *command.Pick) command.Outco
 		return m.Moves.Move(bag, c.Move, haul)
 	case c.Requeue:
 		haul.Notes = base.KeptNotes(haul.Notes, !c.Afresh)
+		giveConsent(haul.Notes)
 		m.insertHaul(bag.In(wire.Waiting), &haul)
 		return command.Outcome{Status: command.Done, Count: haul.Count}
 	case c.Lease != nil:

@@ -2,11 +2,14 @@
 // every shard logs a copy. docs/internals/architecture.md says where it acts, and how to add a setting.
 package policy
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple Cap
+//msgp:tuple Cap RequiredTag
 
 // Policy is what one version of a cluster's catalog says of a space and its bags. Its lists are never changed in place.
 // It is stored as a map, so a new field needs no new command.
@@ -21,6 +24,8 @@ type Policy struct {
 	Quota Quota `msg:"q"`
 	// Jobs decide whether a bag may hand out a job.
 	Jobs []JobRule `msg:"j,omitempty"`
+	// Tags decide to which workers. They are in order of their signatures.
+	Tags []RequiredTag `msg:"t,omitempty"`
 	// Caps decide which of a bag's tuples stay as others come. They are in order of their serials, and include the lifted ones.
 	Caps []Cap `msg:"k,omitempty"`
 }
@@ -38,6 +43,17 @@ type JobRule struct {
 	Bags string `msg:"b"`
 }
 
+// RequiredTag is the only tag whose claims get the jobs of a bag.
+type RequiredTag struct{ Signature, Tag string }
+
+// TagOf returns the tag that a bag requires, or "".
+func (p *Policy) TagOf(signature string) string {
+	if i, isFound := slices.BinarySearchFunc(p.Tags, signature, func(r RequiredTag, s string) int { return cmp.Compare(r.Signature, s) }); isFound {
+		return p.Tags[i].Tag
+	}
+	return ""
+}
+
 // Cap is a command.Cap with the signature of its bag.
 type Cap struct {
 	Signature   string
@@ -53,7 +69,8 @@ func (p *Policy) Replaces(old *Policy) bool {
 
 // SaysTheSame reports whether two policies differ in no more than their versions.
 func (p *Policy) SaysTheSame(other *Policy) bool {
-	return p.IsPartial == other.IsPartial && p.Quota == other.Quota && slices.Equal(p.Jobs, other.Jobs) && slices.Equal(p.Caps, other.Caps)
+	return p.IsPartial == other.IsPartial && p.Quota == other.Quota && slices.Equal(p.Jobs, other.Jobs) && slices.Equal(p.Caps, other.Caps) &&
+		slices.Equal(p.Tags, other.Tags)
 }
 
 // IsEmpty reports whether the space has no setting.

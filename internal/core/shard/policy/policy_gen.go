@@ -122,8 +122,8 @@ func (z JobRule) Msgsize() (s int) {
 func (z *Policy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.IsPartial == false {
 		zb0001Len--
@@ -133,9 +133,13 @@ func (z *Policy) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Caps == nil {
+	if z.Tags == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Caps == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -198,13 +202,24 @@ func (z *Policy) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "t"
+			o = append(o, 0xa1, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Tags)))
+			for za0002 := range z.Tags {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendString(o, z.Tags[za0002].Signature)
+				o = msgp.AppendString(o, z.Tags[za0002].Tag)
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "k"
 			o = append(o, 0xa1, 0x6b)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Caps)))
-			for za0002 := range z.Caps {
-				o, err = z.Caps[za0002].MarshalMsg(o)
+			for za0003 := range z.Caps {
+				o, err = z.Caps[za0003].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Caps", za0002)
+					err = msgp.WrapError(err, "Caps", za0003)
 					return
 				}
 			}
@@ -332,22 +347,56 @@ func (z *Policy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "k":
+		case "t":
 			var zb0005 uint32
 			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tags")
+				return
+			}
+			if cap(z.Tags) >= int(zb0005) {
+				z.Tags = (z.Tags)[:zb0005]
+			} else {
+				z.Tags = make([]RequiredTag, zb0005)
+			}
+			for za0002 := range z.Tags {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Tags", za0002)
+					return
+				}
+				if zb0006 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+					return
+				}
+				z.Tags[za0002].Signature, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Tags", za0002, "Signature")
+					return
+				}
+				z.Tags[za0002].Tag, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Tags", za0002, "Tag")
+					return
+				}
+			}
+		case "k":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Caps")
 				return
 			}
-			if cap(z.Caps) >= int(zb0005) {
-				z.Caps = (z.Caps)[:zb0005]
+			if cap(z.Caps) >= int(zb0007) {
+				z.Caps = (z.Caps)[:zb0007]
 			} else {
-				z.Caps = make([]Cap, zb0005)
+				z.Caps = make([]Cap, zb0007)
 			}
-			for za0002 := range z.Caps {
-				bts, err = z.Caps[za0002].UnmarshalMsg(bts)
+			for za0003 := range z.Caps {
+				bts, err = z.Caps[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Caps", za0002)
+					err = msgp.WrapError(err, "Caps", za0003)
 					return
 				}
 			}
@@ -370,8 +419,12 @@ func (z *Policy) Msgsize() (s int) {
 		s += 1 + 2 + msgp.StringPrefixSize + len(z.Jobs[za0001].Bags)
 	}
 	s += 2 + msgp.ArrayHeaderSize
-	for za0002 := range z.Caps {
-		s += z.Caps[za0002].Msgsize()
+	for za0002 := range z.Tags {
+		s += 1 + msgp.StringPrefixSize + len(z.Tags[za0002].Signature) + msgp.StringPrefixSize + len(z.Tags[za0002].Tag)
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0003 := range z.Caps {
+		s += z.Caps[za0003].Msgsize()
 	}
 	return
 }
@@ -455,5 +508,47 @@ func (z *Quota) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Quota) Msgsize() (s int) {
 	s = 1 + 2 + msgp.Int64Size + 2 + msgp.StringPrefixSize + len(z.SpaceName)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z RequiredTag) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Signature)
+	o = msgp.AppendString(o, z.Tag)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RequiredTag) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Signature, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Signature")
+		return
+	}
+	z.Tag, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Tag")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z RequiredTag) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Signature) + msgp.StringPrefixSize + len(z.Tag)
 	return
 }

@@ -76,11 +76,12 @@ type State struct {
 	Sealed []command.OwnedValue
 
 	Serial, RanMillis, Stamp uint64
+	Tag                      string
 }
 
 // Replace stores a job's next state in the place of its last, which may be nil, and returns what its note is to have.
 func (b *Book) Replace(space uint64, last *wire.Saved, state *State) *wire.Saved {
-	next := &wire.Saved{Number: 1, Size: uint64(len(state.Inline)), RanMillis: state.RanMillis, Stamp: state.Stamp, Serial: state.Serial}
+	next := &wire.Saved{Number: 1, Size: uint64(len(state.Inline)), RanMillis: state.RanMillis, Stamp: state.Stamp, Serial: state.Serial, Tag: state.Tag}
 	if last == nil {
 		next.ID = b.shard.NewSerial()
 	} else {

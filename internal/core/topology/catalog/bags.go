@@ -20,6 +20,9 @@ type Bag struct {
 	Cap       Cap
 	// Intent is nil, or the latest if that is open or was refused. It is never changed in place.
 	Intent *Intent `msg:",omitempty"`
+	// RequiredTag is empty if there is none. A choice changes it only with SetsTag.
+	RequiredTag string `msg:",omitempty"`
+	SetsTag     bool   `msg:",omitempty"`
 }
 
 // Cap is admin.Cap as it is stored.
@@ -32,7 +35,7 @@ type Cap struct {
 
 // StoredBag undoes Record.
 func StoredBag(r admin.BagRecord) Bag {
-	bag := Bag{Space: r.Space, Signature: r.Signature, Width: r.Width, Token: r.Token, Cap: Cap(r.Cap)}
+	bag := Bag{Space: r.Space, Signature: r.Signature, Width: r.Width, Token: r.Token, Cap: Cap(r.Cap), RequiredTag: r.RequiredTag}
 	if r.Intent != (admin.Intent{}) {
 		bag.Intent = &Intent{Cap(r.Intent.Cap), r.Intent.Width, r.Intent.IsRefused}
 	}
@@ -41,7 +44,7 @@ func StoredBag(r admin.BagRecord) Bag {
 
 // Record returns the bag as other packages know it.
 func (bag *Bag) Record() admin.BagRecord {
-	r := admin.BagRecord{Space: bag.Space, Signature: bag.Signature, Width: bag.Width, Token: bag.Token, Cap: admin.Cap(bag.Cap)}
+	r := admin.BagRecord{Space: bag.Space, Signature: bag.Signature, Width: bag.Width, Token: bag.Token, Cap: admin.Cap(bag.Cap), RequiredTag: bag.RequiredTag}
 	if i := bag.Intent; i != nil {
 		r.Intent = admin.Intent{Cap: admin.Cap(i.Cap), Width: i.Width, IsRefused: i.IsRefused}
 	}
@@ -53,9 +56,9 @@ func (bag *Bag) Check() *errcode.Error {
 	switch {
 	case len(bag.Signature) > limits.WideSignatureBytes:
 		return errcode.New(errcode.TooLarge, "a bag whose first field is so long always stays on one shard, and keeps all its tuples")
-	case bag.Width == "" && (bag.Cap.Serial != 0 || bag.Intent != nil):
+	case bag.Width == "" && (bag.Cap.Serial != 0 || bag.Intent != nil || bag.SetsTag || bag.RequiredTag != ""):
 	case bag.Width == "" && bag.Token == 0:
-		return errcode.New(errcode.Invalid, "give the bag a width, or a number of tuples to keep")
+		return errcode.New(errcode.Invalid, "give the bag a width, a number of tuples to keep, or a tag to require")
 	case bag.Token == 0 && !slices.Contains([]string{admin.Auto, admin.Ordered, admin.Wide}, bag.Width):
 		return errcode.New(errcode.Invalid, "a bag's width is %q, %q or %q, and not %.32q", admin.Auto, admin.Ordered, admin.Wide, bag.Width)
 	}
@@ -85,6 +88,9 @@ func (s *State) choose(choice Bag) *errcode.Error {
 		return err
 	}
 	bag := &s.Bags[i]
+	if choice.SetsTag {
+		bag.RequiredTag = choice.RequiredTag
+	}
 	open := bag.openIntent()
 	if choice.Cap.Serial != 0 {
 		// The version outgrows the serials that a recovery has lost.
@@ -97,7 +103,7 @@ func (s *State) choose(choice Bag) *errcode.Error {
 		return nil
 	case choice.Cap.Serial != 0:
 		bag.Cap, bag.Intent = choice.Cap, nil
-	case open.Width != "":
+	case open.Width != "" && choice.Width != "":
 		bag.Intent = &Intent{Cap: open.Cap}
 	}
 	bag.Width = cmp.Or(choice.Width, bag.Width)
@@ -118,7 +124,7 @@ func (s *State) list(listing Bag) *errcode.Error {
 	}
 	i, err := s.recordOf(listing)
 	if err == nil {
-		listing.Width, listing.Cap, listing.Intent = known.Width, known.Cap, known.Intent
+		listing.Width, listing.Cap, listing.Intent, listing.RequiredTag = known.Width, known.Cap, known.Intent, known.RequiredTag
 		s.Bags = append(slices.Delete(s.Bags, i, i+1), listing)
 	}
 	return err
@@ -172,7 +178,7 @@ func (s *State) Relist(bag Bag, random func() uint64) {
 	s.Bags = append(slices.DeleteFunc(slices.Clone(s.Bags), bag.Is), bag)
 }
 
-// passOnBags forgets a space's listings. Its widths go to its heir, unless that is zero. Before version 6, so do its caps.
+// passOnBags forgets a space's listings. Its widths and required tags go to its heir, unless that is zero. Before version 6, so do its caps.
 func (s *State) passOnBags(space, heir uint64) {
 	var kept []Bag
 	for _, bag := range s.Bags {
@@ -182,8 +188,8 @@ func (s *State) passOnBags(space, heir uint64) {
 		switch {
 		case bag.Space != space:
 			kept = append(kept, bag)
-		case heir != 0 && (bag.Width != "" || bag.Cap.Keep > 0):
-			kept = append(kept, Bag{Space: heir, Signature: bag.Signature, Width: bag.Width, Cap: bag.Cap})
+		case heir != 0 && (bag.Width != "" || bag.Cap.Keep > 0 || bag.RequiredTag != ""):
+			kept = append(kept, Bag{Space: heir, Signature: bag.Signature, Width: bag.Width, Cap: bag.Cap, RequiredTag: bag.RequiredTag})
 		}
 	}
 	s.Bags = kept

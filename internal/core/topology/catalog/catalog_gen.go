@@ -10,8 +10,8 @@ import (
 func (z *Bag) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Width == "" {
 		zb0001Len--
@@ -24,6 +24,14 @@ func (z *Bag) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Intent == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.RequiredTag == "" {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	if z.SetsTag == false {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -95,6 +103,16 @@ func (z *Bag) MarshalMsg(b []byte) (o []byte, err error) {
 					}
 				}
 			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "RequiredTag"
+			o = append(o, 0xab, 0x52, 0x65, 0x71, 0x75, 0x69, 0x72, 0x65, 0x64, 0x54, 0x61, 0x67)
+			o = msgp.AppendString(o, z.RequiredTag)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "SetsTag"
+			o = append(o, 0xa7, 0x53, 0x65, 0x74, 0x73, 0x54, 0x61, 0x67)
+			o = msgp.AppendBool(o, z.SetsTag)
 		}
 	}
 	return
@@ -200,6 +218,18 @@ func (z *Bag) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "RequiredTag":
+			z.RequiredTag, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RequiredTag")
+				return
+			}
+		case "SetsTag":
+			z.SetsTag, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SetsTag")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -220,6 +250,7 @@ func (z *Bag) Msgsize() (s int) {
 	} else {
 		s += 1 + 4 + z.Intent.Cap.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Intent.Width) + 10 + msgp.BoolSize
 	}
+	s += 12 + msgp.StringPrefixSize + len(z.RequiredTag) + 8 + msgp.BoolSize
 	return
 }
 

@@ -128,6 +128,7 @@ function showTuples() {
     absentSpace && notice("warn", `There is no space ${JSON.stringify(absentSpace)}, so this page shows all spaces.`),
     problems.map(([level, text, more]) => notice(level, text, more?.())),
     fullSpaces.filter(chosen).slice(0, NOTICES_OF_A_KIND).map(({ advice }) => notice("warn", advice)),
+    (tuples.fleets ?? []).filter(chosen).flatMap(({ advice }) => advice ?? []).slice(0, NOTICES_OF_A_KIND).map((text) => notice("warn", text)),
     loads.slice(0, NOTICES_OF_A_KIND).map((load) => notice("warn", `In ${load.space}: ${load.advice}`)),
     mismatches.map((row) => notice("warn", `Workers are waiting on the wrong types. ${row.advice}`)));
 }

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/shardline/shardline/internal/client/history"
 	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
@@ -22,7 +23,7 @@ func Copy(to io.Writer, from io.Reader) (int64, error) {
 	return io.CopyBuffer(struct{ io.Writer }{to}, struct{ io.Reader }{from}, make([]byte, 2<<10))
 }
 
-// ErrorOutput passes a program's error output on and keeps its end. It has its own pipe,
+// ErrorOutput passes a program's error output on and keeps its start and its end. It has its own pipe,
 // because exec would wait for every process that inherits one, such as a daemon.
 type ErrorOutput struct {
 	// Pipe is the end for the program. The caller closes it once it has tried to start that.
@@ -71,7 +72,7 @@ func (o *ErrorOutput) read(pipe uintptr, most int) (hasEnded bool) {
 	return false
 }
 
-// Take returns the end of what the program has written since the last call.
+// Take returns what is kept of all that the program has written since the last call.
 func (o *ErrorOutput) Take() (text []byte) {
 	const largestPipe = 1 << 20
 	_ = o.reader.Control(func(pipe uintptr) { o.read(pipe, largestPipe) }) // it may have ended
@@ -83,13 +84,12 @@ func (o *ErrorOutput) Take() (text []byte) {
 
 func (o *ErrorOutput) add(b []byte) {
 	o.mu.Lock()
-	o.text = append(o.text, b...)
-	o.text = slices.Delete(o.text, 0, max(0, len(o.text)-limits.ErrorBytes))
+	o.text = history.Abridge(append(o.text, b...), limits.ErrorBytes)
 	o.mu.Unlock()
 	_, _ = o.log.Write(b) // a full log must not fail the job
 }
 
-// Tail returns the end of the output of a program that has exited.
+// Tail returns what is kept of the output of a program that has exited.
 func (o *ErrorOutput) Tail() []byte {
 	select {
 	case <-o.closed:

@@ -10,6 +10,7 @@ import math
 import time
 from collections.abc import Callable
 
+from .._log import warn
 from .._transport.call import Call, Steps, T
 from ..errors import (
     ClaimLost,
@@ -27,11 +28,12 @@ from ..errors import (
     TooLarge,
     Unauthorized,
     Unavailable,
+    WrongTag,
 )
 
 # Repeating is safe even if the request has run: a claim ends only once, and one that nobody has
 # runs out.
-WAITS = (DiskFull, OutcomeUnknown, Overloaded, ScanLost, Timeout, Unavailable)
+WAITS = (DiskFull, OutcomeUnknown, Overloaded, ScanLost, Timeout, Unavailable, WrongTag)
 DROPS_JOB = (ClaimLost, NoSpace)
 FAILS_JOB = (Invalid, NoValue, Overflow, TooLarge)
 
@@ -59,6 +61,8 @@ def insist(
         except WAITS as error:
             if isinstance(error, OutcomeUnknown):
                 doubt.unknown = error
+            elif isinstance(error, WrongTag) and pause == _FIRST_PAUSE:
+                warn(f"waiting to claim jobs: {error}")
             if time.monotonic() >= deadline:
                 raise Timeout(f"timed out: {error}") from error
         except (Closed, Unauthorized):

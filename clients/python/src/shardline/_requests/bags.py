@@ -9,7 +9,7 @@ from .._transport.call import Call, Steps
 from .._transport.wire import Message
 from ..errors import Invalid
 from .fields import encode_pattern
-from .operations import Fields, new_call
+from .operations import Fields, check_tag, new_call
 from .versions import set_with_version
 
 Width = Literal["auto", "ordered", "wide"]
@@ -29,6 +29,7 @@ class BagInfo(NamedTuple):
     lowest: bool = False
     pending_keep: int | None = None
     """The keep of a cap that has been asked for, and waits for some shard."""
+    require_tag: str | None = None
 
 
 def show(space: str, pattern: Fields) -> Call[BagInfo]:
@@ -44,6 +45,7 @@ def choose(
     field: int | None,
     lowest: bool,
     confirm: bool,
+    require_tag: str | None,
     timeout: float | None,
 ) -> Steps[BagInfo]:
     import json
@@ -55,6 +57,8 @@ def choose(
         settings["keep"] = _KEEP_ALL if keep == "all" else _from_one("keep", keep)
     if field is not None:
         settings["field"] = _from_one("field", field)
+    if require_tag is not None:
+        settings["require_tag"] = check_tag(require_tag)
     request: Message = {"op": wire.SET_BAG, "pattern": encode_pattern(pattern)}
 
     def setting(version: str | None) -> Call[BagInfo]:

@@ -21,7 +21,8 @@ class HeldJob:
 
     host and process are None if no node knows them. gone says that the worker is connected to
     no node, so that the claim is running out. save_age, in seconds, and save_size, in bytes, are
-    those of the job's last save, and None if it has none.
+    those of the job's last save, and None if it has none. tag is the worker's, and save_tag that of
+    the worker which saved.
     """
 
     tuple: Tuple
@@ -34,6 +35,8 @@ class HeldJob:
     gone: bool
     save_age: float | None
     save_size: int | None
+    tag: str | None
+    save_tag: str | None
     _space: int = field(repr=False)
     _claim: wire.ClaimID = field(repr=False)
 
@@ -65,6 +68,8 @@ class Listing:
                 claim.get("gone", False),
                 claim.get("save_age_ms", 0) / 1000 if claim.get("has_save") else None,
                 claim.get("save_bytes", 0) if claim.get("has_save") else None,
+                claim.get("tag"),
+                claim.get("save_tag"),
                 reply["space"],
                 (claim.get("shard", 0), claim.get("secret", 0)),
             )

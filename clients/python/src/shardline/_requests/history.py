@@ -32,7 +32,10 @@ class Try(NamedTuple):
     """How many jobs ran together. They all have the times, memory and output of the whole."""
     error: str
     output: str
-    """The end of the job's error output."""
+    """The job's error output, or its start and its end."""
+    tag: str = ""
+    allocation: str = ""
+    """The worker's Slurm job or pod, such as "slurm/4711"."""
 
 
 def pattern_of(jobs: Fields) -> Tuple:
@@ -45,7 +48,13 @@ def slowest(space: str, jobs: Fields, count: int) -> Call[list[Tuple]]:
 
 
 def tries(records: Iterable[Tuple]) -> list[Try]:
-    return [Try(record[len(_HEAD) :], *record[1 : len(_HEAD)]) for record in records]
+    return [_split_host(Try(record[len(_HEAD) :], *record[1 : len(_HEAD)])) for record in records]
+
+
+def _split_host(stored: Try) -> Try:
+    worker, _, allocation = stored.host.partition(" in=")
+    host, _, tag = worker.partition(" tag=")
+    return stored._replace(host=host, tag=tag, allocation=allocation)
 
 
 def oldest_first(records: Iterable[Tuple]) -> list[Try]:

@@ -477,7 +477,11 @@ def spaces() -> Call[dict[str, dict[str, int]]]:
 
 
 def lease_terms(
-    lease: float | None, max_age: float | None, tries: int | None, detached: bool = False
+    lease: float | None,
+    max_age: float | None,
+    tries: int | None,
+    tag: str | None,
+    detached: bool = False,
 ) -> Message:
     terms: Message = {}
     if lease is not None:
@@ -488,7 +492,16 @@ def lease_terms(
         terms["max_age_ms"] = _millis("max_age", max_age)
     if tries is not None:
         terms["tries"] = positive("tries", tries, (1 << 32) - 1)
+    if tag is not None:
+        terms["tag"] = check_tag(tag)
     return terms
+
+
+def check_tag(tag: object) -> str:
+    """The cluster checks its letters."""
+    if not isinstance(tag, str):
+        raise Invalid(f"a tag must be text, not {tag!r}")
+    return tag
 
 
 def new_call(

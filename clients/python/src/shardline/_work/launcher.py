@@ -88,7 +88,9 @@ class Launcher:
         variables = keep(environment(self._client, self._options.space))
         if not os.environ.get("PYTHONHASHSEED"):  # With one seed, all children order sets alike.
             variables["PYTHONHASHSEED"] = str(int.from_bytes(os.urandom(4), "big"))
-        with task.pack(function, setup, variables) as packed:
+        with task.pack(function, setup, variables) as (packed, derived_tag):
+            if "tag" not in self._options.terms:
+                arguments = [*arguments, f"--tag={derived_tag}"]
             ours, theirs = map(keep, socket.socketpair())
             ours.settimeout(_POLL_SECONDS)
             wishes = {"finishes": self._on_finish is not None, "progress": self._shows_progress}

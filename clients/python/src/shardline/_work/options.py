@@ -72,6 +72,7 @@ def work_arguments(
         "lease": f"{terms['ms']}ms" if "ms" in terms else None,
         "max-age": f"{terms.get('max_age_ms', 0)}ms",
         "tries": terms.get("tries"),
+        "tag": terms.get("tag"),
         "until-done": options.until_done,
         "allow-parked": options.allow_parked,
         "allow-empty": options.allow_empty,

@@ -166,11 +166,12 @@ func (l *Leader) describeClaim(claim *machine.Claim) command.HeldJob {
 	job := command.HeldJob{Client: claim.Client(), Holding: wire.Holding{
 		Shard: l.Shard, Secret: claim.Secret(), AgeMillis: claim.Age(l.Links.Clock.Now()),
 		Failures: claim.Note().Failures, Priority: claim.Bag().Priority(), Detached: claim.Lease().Detached,
-		AllowsCopy: claim.Lease().SecondCopies, HasCopy: l.Machine.HasCopy(claim),
+		AllowsCopy: claim.Lease().SecondCopies, HasCopy: l.Machine.HasCopy(claim), Tag: claim.Lease().Tag,
 	}}
 	if saved, h := claim.Saved(), &job.Holding; saved != nil {
 		now := max(l.Links.Clock.Now(), saved.Stamp)
 		h.HasSave, h.SaveAgeMillis, h.SaveRanMillis, h.SaveBytes = true, now-saved.Stamp, saved.RanMillis, saved.Size
+		h.SaveTag = saved.Tag
 	}
 	return job
 }

@@ -120,6 +120,14 @@ func (l *Leader) policyApplied(c *kernel.Call, _ command.Outcome) {
 	l.needs.AnswerOnceTrimmed(c, c.Command.(*command.SetPolicy).Trimmed)
 }
 
+// RequiredTag returns the only tag whose claims get a bag's jobs, or "".
+func (l *Leader) RequiredTag(space uint64, signature []byte) string {
+	if p := l.inForce[space]; p != nil && len(p.Tags) > 0 {
+		return p.TagOf(string(signature))
+	}
+	return ""
+}
+
 func (l *Leader) of(space uint64) *policy.Policy {
 	if p := l.inForce[space]; p != nil {
 		return p

@@ -51,7 +51,8 @@ def _refusal(name: str, folders: Sequence[str] | None) -> str:
         return ""
     return (
         f"a library imports your module {name!r}, so each child would repeat the calls at its top; "
-        "move them into a function, or install the module as a dependency of that library"
+        "move them into a function that setup= calls too, or install the module as a dependency of "
+        "that library"
     )
 
 

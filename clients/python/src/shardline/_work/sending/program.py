@@ -122,11 +122,16 @@ class Program:
             return list(map(text.read, cells))
         if name == MAIN and sys.argv[:1] == ["-c"]:
             return list(map(text.read, sys.orig_argv[-len(sys.argv) :][:1]))
+        return [text.read(self.file_text(name))]
+
+    def file_text(self, name: str) -> str:
+        """Return the text that a module was imported from, or "" if it has no file."""
+        namespace = self.own[name]
         # A file may be edited while a script runs. A notebook may then update the module in place.
         spec = namespace.get("__spec__") or namespace.get("__loader__")
         if _first_texts.get(name, [self])[0] is not spec or "_ih" in self.own[MAIN]:
             _first_texts[name] = spec, read_file(_location(namespace))
-        return [text.read(_first_texts[name][1])]
+        return _first_texts[name][1]
 
     def source_of(self, name: str) -> Source | None:
         """Return None unless the module is the program's own. It need not have been imported."""
