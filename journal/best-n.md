@@ -66,3 +66,7 @@ At first every part trimmed 16,384 tuples at a time, and all at once. With ten m
 - A screen that puts a pose for each result keeps the losers' poses. That is meant: a drop counts as a take, and no take deletes a value. A reference is a string that any number of tuples may hold, so deleting with a loser could destroy the model or receptor that the winners name too.
 - A bag with a key has no home, and so no cap. Ints and floats are two bags with a cap each.
 - A checkpoint copies every heap that has changed, which is 100 MB for 64 parts of 100,000. A drop may read a cold block on the loop. Neither was timed.
+
+## The best discarded value
+
+In a trial, wrong scores pushed ten of the true best 20 out of a cap, and nothing said so once those scores had been removed. Each capped bag now keeps the best rank that it has discarded, for each ranking that it has had, and a `top` compares that with its answer. A count of discards, which `status` already had, cannot tell a harmless removal from this one. The value travels with the answers of the shards that a `top` asks anyway. Reading it from the list of bags was rejected, since that asks every shard for each call. The price is that a part which has left its bag's span is not heard.

@@ -16,6 +16,19 @@ import (
 // Call sends an OpTop.
 type Call func(wire.Request) (wire.Reply, error)
 
+// Noting returns a call that also passes on the first note of its replies.
+func (call Call) Noting(note func(string)) Call {
+	hasNoted := false
+	return func(request wire.Request) (wire.Reply, error) {
+		reply, err := call(request)
+		if err == nil && reply.Message != "" && !hasNoted {
+			hasNoted = true
+			note(reply.Message)
+		}
+		return reply, err
+	}
+}
+
 // Matches is [All], but refuses if one of the best does not match the request's pattern.
 func Matches(request wire.Request, strictTypes bool, call Call) ([]byte, error) {
 	best, err := All(request, strictTypes, call)

@@ -151,9 +151,26 @@ func MergeBests(bests []*Best) (batch []byte, count int) {
 }
 
 func (r *Ranking) beats(a, b []byte) bool {
-	ours, theirs := FieldAt(a, r.Field), FieldAt(b, r.Field)
-	order := CompareNumbers(&ours, &theirs)
+	return r.IsBetter(FieldAt(a, r.Field), FieldAt(b, r.Field))
+}
+
+// IsBetter compares two numbers of either kind.
+func (r *Ranking) IsBetter(a, b Field) bool {
+	order := CompareNumbers(&a, &b)
 	return order != 0 && (order < 0) == r.Lowest
+}
+
+// BetterValue chooses between two tuples of one number, either of which may be nil. The first wins a tie.
+func (r *Ranking) BetterValue(a, b []byte) []byte {
+	if len(a) == 0 || len(b) > 0 && r.IsBetter(FieldAt(b, 0), FieldAt(a, 0)) {
+		return b
+	}
+	return a
+}
+
+// Tuple returns one whose only field is this number.
+func (o Ordinal) Tuple(kind Kind) []byte {
+	return AppendFields(nil, []Field{{Kind: kind, Bits: o.bits(kind)}})
 }
 
 type ranked struct {

@@ -388,6 +388,9 @@ type Update struct {
 	Follows bool `msg:"follows,omitempty"`
 }
 
+// DiscardNote is the format of a note on a ranking, for the best discarded value and the number of tuples that are at least as good.
+const DiscardNote = "a cap has discarded a tuple with the value %s, so only the first %d of these are surely the best of all that were written"
+
 // MostNumbers bounds the bits of Request.Numbers, each of which doubles the bags to search.
 const MostNumbers = 8
 
@@ -436,6 +439,9 @@ type Reply struct {
 	Claims  []ClaimID `msg:"claims,omitempty"`
 	Notes   []Note    `msg:"notes,omitempty"`
 	Changed bool      `msg:"changed,omitempty"`
+	// BestDiscarded, after an OpTop, is a tuple of the best value that a cap with the same ranking has discarded from the pattern's bags.
+	// If that belongs in the answer, Message is a DiscardNote.
+	BestDiscarded []byte `msg:"best_discarded,omitempty"`
 	// JoinsNumbers comes with the ID of a space in which updates may have Numbers. See also Request.Numbers.
 	JoinsNumbers bool   `msg:"joins_numbers,omitempty"`
 	Claimed      uint64 `msg:"claimed,omitempty"`

@@ -1610,8 +1610,8 @@ func (z Refusal) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(48)
-	var zb0001Mask uint64 /* 48 bits */
+	zb0001Len := uint32(49)
+	var zb0001Mask uint64 /* 49 bits */
 	_ = zb0001Mask
 	if z.Code == "" {
 		zb0001Len--
@@ -1685,117 +1685,121 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.JoinsNumbers == false {
+	if z.BestDiscarded == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Claimed == 0 {
+	if z.JoinsNumbers == false {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Parked == 0 {
+	if z.Claimed == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Cursor == nil {
+	if z.Parked == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Body == nil {
+	if z.Cursor == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Delayed == 0 {
+	if z.Body == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Past == 0 {
+	if z.Delayed == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Lacks == 0 {
+	if z.Past == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Verdict == nil {
+	if z.Lacks == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Priority == 0 {
+	if z.Verdict == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.WaitedMillis == 0 {
+	if z.Priority == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Reads == nil {
+	if z.WaitedMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Digest == nil {
+	if z.Reads == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Refusals == nil {
+	if z.Digest == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.ParkedGroups == nil {
+	if z.Refusals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Unsaved == nil {
+	if z.ParkedGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Later == nil {
+	if z.Unsaved == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Walked == false {
+	if z.Later == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.FromLoad == false {
+	if z.Walked == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.TakenBack == false {
+	if z.FromLoad == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.HeldBack == false {
+	if z.TakenBack == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Paused == false {
+	if z.HeldBack == false {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Held == nil {
+	if z.Paused == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Values == nil {
+	if z.Held == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.Addrs == nil {
+	if z.Values == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.Redirect == false {
+	if z.Addrs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.Receipt == false {
+	if z.Redirect == false {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
 	}
-	if z.Lost == nil {
+	if z.Receipt == false {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
+	}
+	if z.Lost == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1931,46 +1935,51 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Changed)
 		}
 		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "best_discarded"
+			o = append(o, 0xae, 0x62, 0x65, 0x73, 0x74, 0x5f, 0x64, 0x69, 0x73, 0x63, 0x61, 0x72, 0x64, 0x65, 0x64)
+			o = msgp.AppendBytes(o, z.BestDiscarded)
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "joins_numbers"
 			o = append(o, 0xad, 0x6a, 0x6f, 0x69, 0x6e, 0x73, 0x5f, 0x6e, 0x75, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendBool(o, z.JoinsNumbers)
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "claimed"
 			o = append(o, 0xa7, 0x63, 0x6c, 0x61, 0x69, 0x6d, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.Claimed)
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "parked"
 			o = append(o, 0xa6, 0x70, 0x61, 0x72, 0x6b, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.Parked)
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "cursor"
 			o = append(o, 0xa6, 0x63, 0x75, 0x72, 0x73, 0x6f, 0x72)
 			o = msgp.AppendBytes(o, z.Cursor)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "body"
 			o = append(o, 0xa4, 0x62, 0x6f, 0x64, 0x79)
 			o = msgp.AppendBytes(o, z.Body)
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "delayed"
 			o = append(o, 0xa7, 0x64, 0x65, 0x6c, 0x61, 0x79, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.Delayed)
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "past"
 			o = append(o, 0xa4, 0x70, 0x61, 0x73, 0x74)
 			o = msgp.AppendUint8(o, z.Past)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "lacks"
 			o = append(o, 0xa5, 0x6c, 0x61, 0x63, 0x6b, 0x73)
 			o = msgp.AppendUint8(o, uint8(z.Lacks))
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "verdict"
 			o = append(o, 0xa7, 0x76, 0x65, 0x72, 0x64, 0x69, 0x63, 0x74)
 			if z.Verdict == nil {
@@ -1983,27 +1992,27 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "priority"
 			o = append(o, 0xa8, 0x70, 0x72, 0x69, 0x6f, 0x72, 0x69, 0x74, 0x79)
 			o = msgp.AppendUint8(o, z.Priority)
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "waited_ms"
 			o = append(o, 0xa9, 0x77, 0x61, 0x69, 0x74, 0x65, 0x64, 0x5f, 0x6d, 0x73)
 			o = msgp.AppendUint32(o, z.WaitedMillis)
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "reads"
 			o = append(o, 0xa5, 0x72, 0x65, 0x61, 0x64, 0x73)
 			o = msgp.AppendBytes(o, z.Reads)
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "digest"
 			o = append(o, 0xa6, 0x64, 0x69, 0x67, 0x65, 0x73, 0x74)
 			o = msgp.AppendBytes(o, z.Digest)
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "refusals"
 			o = append(o, 0xa8, 0x72, 0x65, 0x66, 0x75, 0x73, 0x61, 0x6c, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Refusals)))
@@ -2041,7 +2050,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "parked_groups"
 			o = append(o, 0xad, 0x70, 0x61, 0x72, 0x6b, 0x65, 0x64, 0x5f, 0x67, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ParkedGroups)))
@@ -2049,7 +2058,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, z.ParkedGroups[za0005])
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "unsaved"
 			o = append(o, 0xa7, 0x75, 0x6e, 0x73, 0x61, 0x76, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Unsaved)))
@@ -2087,7 +2096,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "later"
 			o = append(o, 0xa5, 0x6c, 0x61, 0x74, 0x65, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Later)))
@@ -2095,32 +2104,32 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBytes(o, z.Later[za0007])
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "walked"
 			o = append(o, 0xa6, 0x77, 0x61, 0x6c, 0x6b, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Walked)
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "from_load"
 			o = append(o, 0xa9, 0x66, 0x72, 0x6f, 0x6d, 0x5f, 0x6c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendBool(o, z.FromLoad)
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "taken_back"
 			o = append(o, 0xaa, 0x74, 0x61, 0x6b, 0x65, 0x6e, 0x5f, 0x62, 0x61, 0x63, 0x6b)
 			o = msgp.AppendBool(o, z.TakenBack)
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "held_back"
 			o = append(o, 0xa9, 0x68, 0x65, 0x6c, 0x64, 0x5f, 0x62, 0x61, 0x63, 0x6b)
 			o = msgp.AppendBool(o, z.HeldBack)
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "paused"
 			o = append(o, 0xa6, 0x70, 0x61, 0x75, 0x73, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Paused)
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "held"
 			o = append(o, 0xa4, 0x68, 0x65, 0x6c, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
@@ -2132,7 +2141,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "values"
 			o = append(o, 0xa6, 0x76, 0x61, 0x6c, 0x75, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Values)))
@@ -2144,7 +2153,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "addrs"
 			o = append(o, 0xa5, 0x61, 0x64, 0x64, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Addrs)))
@@ -2152,17 +2161,17 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Addrs[za0010])
 			}
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "redirect"
 			o = append(o, 0xa8, 0x72, 0x65, 0x64, 0x69, 0x72, 0x65, 0x63, 0x74)
 			o = msgp.AppendBool(o, z.Redirect)
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "receipt"
 			o = append(o, 0xa7, 0x72, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74)
 			o = msgp.AppendBool(o, z.Receipt)
 		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "lost"
 			o = append(o, 0xa4, 0x6c, 0x6f, 0x73, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
@@ -2429,6 +2438,12 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Changed, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Changed")
+				return
+			}
+		case "best_discarded":
+			z.BestDiscarded, bts, err = msgp.ReadBytesBytes(bts, z.BestDiscarded)
+			if err != nil {
+				err = msgp.WrapError(err, "BestDiscarded")
 				return
 			}
 		case "joins_numbers":
@@ -2837,7 +2852,7 @@ func (z *Reply) Msgsize() (s int) {
 	for za0003 := range z.Notes {
 		s += z.Notes[za0003].Msgsize()
 	}
-	s += 8 + msgp.BoolSize + 14 + msgp.BoolSize + 8 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 8 + msgp.Uint64Size + 5 + msgp.Uint8Size + 6 + msgp.Uint8Size + 8
+	s += 8 + msgp.BoolSize + 15 + msgp.BytesPrefixSize + len(z.BestDiscarded) + 14 + msgp.BoolSize + 8 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 8 + msgp.Uint64Size + 5 + msgp.Uint8Size + 6 + msgp.Uint8Size + 8
 	if z.Verdict == nil {
 		s += msgp.NilSize
 	} else {

@@ -434,7 +434,7 @@ paths:
           description: Done.
           content:
             application/json:
-              schema: {type: object, additionalProperties: false, required: [tuples], properties: {tuples: {$ref: "#/components/schemas/Tuples"}}}
+              schema: {type: object, additionalProperties: false, required: [tuples], properties: {tuples: {$ref: "#/components/schemas/Tuples"}, note: {type: string, description: Given if a cap has discarded a tuple that belongs among these.}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/spaces/{space}/parked:
     parameters: [{$ref: "#/components/parameters/Space"}]

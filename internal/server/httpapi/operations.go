@@ -48,7 +48,7 @@ var operations = map[string]operation{
 	"count":       {wire.OpCount, readers{readPattern, ignoreID}, printer.replyCounts},
 	"scan":        {wire.OpScan, readers{readPattern, readMax, defaultMax(defaultPage), readCursor}, printer.replyPage},
 	"watch":       {wire.OpWatch, readers{readPattern, readMax, defaultMax(defaultPage), readWatchCursor, ignoreID}, printer.replyPage},
-	"top":         {wire.OpTop, readers{readPattern, readRanking, readMax, defaultMax(defaultTop), ignoreID}, printer.replyTuples},
+	"top":         {wire.OpTop, readers{readPattern, readRanking, readMax, defaultMax(defaultTop), ignoreID}, printer.replyTop},
 	"held":        {wire.OpHeld, readers{readPattern, readMax, defaultMax(defaultPage), readCursor, ignoreID}, printer.replyHeld},
 	"take_back":   {wire.OpSettle, readers{readTakenBack, readID}, printer.replyEmpty},
 	"parked":      {wire.OpScan, readers{inParked, readPattern, readMax, defaultMax(defaultPage), readCursor}, printer.replyParked},

@@ -37,6 +37,14 @@ func (p printer) replyTuples(request *wire.Request, reply *wire.Reply) json.RawM
 	}
 }
 
+func (p printer) replyTop(request *wire.Request, reply *wire.Reply) json.RawMessage {
+	body := p.replyTuples(request, reply)
+	if reply.Message == "" {
+		return body
+	}
+	return append(notation.AppendQuoted(append(body[:len(body)-1], `,"note":`...), []byte(reply.Message)), '}')
+}
+
 func (p printer) replyUpdate(_ *wire.Request, reply *wire.Reply) json.RawMessage {
 	body := fmt.Appendf(begin(reply, ""), `{"changed":%t,"tuple":`, reply.Changed)
 	return append(p(body, reply.Tuples), '}')

@@ -32,11 +32,13 @@ func capsText(bags []bagReport) (sections []string) {
 
 // noteDiscarded says what caps have discarded of the bags that an export reads.
 func noteDiscarded(cmd *cobra.Command, export *exporter.Export, all admin.Bags, strictTypes bool) {
+	export.HasDiscards = len(all.Missing) > 0
 	read := tuple.BagSet{Pattern: export.Pattern, JoinsNumbers: !strictTypes}
 	for _, bag := range all.Bags {
 		if bag.Space != export.Space.ID || bag.Discarded == 0 || !read.Meets(tuple.MustParsePattern(bag.Pattern)) {
 			continue
 		}
+		export.HasDiscards = true
 		count := plural(bag.Discarded, "tuple")
 		if len(all.Missing) > 0 {
 			count = "at least " + count

@@ -43,7 +43,7 @@ type exportFlags struct {
 func newExportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "export PATTERN",
-		Short: "Write the matches as CSV, TSV, JSON Lines or Parquet",
+		Short: "Write the matches as CSV, TSV, JSON Lines, Parquet or SDF",
 		Long: `Write every waiting match as a row, with all its fields. ?int and ?float each stand for both kinds of
 number here, so that a score of -11 is not left out beside one of -7.5.
 
@@ -52,6 +52,7 @@ it again completes the file, with each tuple exactly once. A drain to a folder w
 files, and with --follow it goes on doing so as results arrive.`,
 		Example: `  shardline export '("result", ?int, ?float)' > results.csv
   shardline export '("result", ?int, ?float)' --top 100 --by 2 --lowest --names kind,molecule,score
+  shardline export '("pose", ?string, ?string, ?float)' --top 1000 --lowest --names kind,id,pose,score -o hits.sdf
   shardline export '("result", ?int, ?float)' --drain -o results.parquet
   shardline export '("result", ?int, ?float)' --drain --follow -o results/
   shardline export '("result", ?int, ?float)' --drain --follow -o s3://lab/results/`,
@@ -59,7 +60,7 @@ files, and with --follow it goes on doing so as results arrive.`,
 	var f exportFlags
 	set := cmd.Flags()
 	set.StringVarP(&f.output, "output", "o", "", "write to this `file` or s3:// URL; a name that ends in .gz is gzipped, and one that ends in / is a folder")
-	set.StringVar((*string)(&f.Format), "format", "", "csv, tsv, jsonl, parquet, arrow or feather (default: by the file's name, else csv)")
+	set.StringVar((*string)(&f.Format), "format", "", "csv, tsv, jsonl, parquet, arrow, feather or sdf (default: by the file's name, else csv)")
 	set.StringSliceVar(&f.Names, "names", nil, "a name for each field, for a header, JSON keys or Parquet columns")
 	// Verbatim text reaches other programs unchanged. It is off because a
 	// spreadsheet would run a cell such as =1+1. Turn it on for files that only programs read. See
@@ -227,6 +228,8 @@ func (f *exportFlags) prepare(cmd *cobra.Command, flags *clientFlags, pattern *t
 		return e, errors.New("--drain needs --output FILE, because tuples in a pipe are lost if its reader dies")
 	case f.drain && (f.Format == tabular.Arrow || f.Format == tabular.Feather):
 		return e, errors.New("an Arrow file cannot be continued after a kill; drain to Parquet")
+	case f.drain && f.Format == tabular.SD:
+		return e, errors.New("an SD file does not hold its tuples exactly, so it cannot take their place; export without --drain")
 	case f.Format.IsTyped() && f.output == "" && isTerminal(cmd.OutOrStdout()):
 		return e, errors.New("this format is not text; give --output FILE")
 	case set.Changed("top"):

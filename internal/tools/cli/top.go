@@ -45,7 +45,8 @@ func newTopCommand() *cobra.Command {
 		return flags.withSpace(cmd, func(ctx context.Context, space bulk.Space) error {
 			ctx, cancel := flags.bounded(ctx)
 			defer cancel()
-			best, err := ranking.All(request, order.StrictTypes, func(part wire.Request) (wire.Reply, error) { return space.Call(ctx, part) })
+			call := ranking.Call(func(part wire.Request) (wire.Reply, error) { return space.Call(ctx, part) })
+			best, err := ranking.All(request, order.StrictTypes, call.Noting(func(note string) { cmd.PrintErrln("shardline:", note) }))
 			if err != nil {
 				return err
 			}

@@ -34,6 +34,8 @@ type Export struct {
 	Layout tabular.Layout
 	// Ranking, if set, keeps only the best tuples.
 	Ranking *Ranking
+	// HasDiscards says that a cap may have discarded some matches.
+	HasDiscards bool
 	// Priority, if set, leaves out the tuples of all other priorities. A drain cannot have one.
 	Priority *uint8
 	// ForgetPriorities lets a drain take tuples that have a priority.
@@ -50,8 +52,10 @@ type Export struct {
 
 // Write writes the waiting matches to w, removes none, and counts those written.
 func (e Export) Write(ctx context.Context, w io.Writer) (count uint64, err error) {
-	writer, err := e.Layout.NewWriter(w, columns(e.bags()), false)
-	if err != nil {
+	var writer tabular.Writer
+	if e.Layout.Format == tabular.SD {
+		writer = e.newMoleculeWriter(ctx, w)
+	} else if writer, err = e.Layout.NewWriter(w, columns(e.bags()), false); err != nil {
 		return 0, err
 	}
 	consume := writer.WriteBatch
@@ -86,6 +90,9 @@ func (e Export) Write(ctx context.Context, w io.Writer) (count uint64, err error
 	}
 	if e.Ranking != nil {
 		if count, err = e.Ranking.writeTo(writer); err != nil {
+			return count, err
+		}
+		if err := e.noteDiscards(ctx); err != nil {
 			return count, err
 		}
 	}

@@ -3,12 +3,16 @@ package exporter
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/tools/tabular"
 )
 
@@ -97,6 +101,34 @@ func (r *Ranking) offer(batch []byte) (err error) {
 func (r *Ranking) trim() {
 	slices.SortFunc(r.best, compare)
 	r.best = r.best[:min(len(r.best), r.keep)]
+}
+
+// noteDiscards follows a ranking, and says if a cap has discarded a tuple that belongs in it.
+func (e Export) noteDiscards(ctx context.Context) error {
+	if !e.HasDiscards {
+		return nil
+	}
+	r := e.Ranking
+	order := tuple.Ranking{Field: r.field, Lowest: r.lowest}
+	var best []byte
+	for _, bag := range e.bags() {
+		reply, err := e.Space.Call(ctx, wire.Request{Op: wire.OpTop, Pattern: bag, Field: uint32(r.field), Lowest: r.lowest})
+		if err != nil {
+			return err
+		}
+		best = order.BetterValue(best, reply.BestDiscarded)
+	}
+	if best == nil {
+		return nil
+	}
+	value := tuple.FieldAt(best, 0)
+	rank, rounding := r.rank(&value)
+	if sure := sort.Search(len(r.best), func(i int) bool {
+		return compare(ranked{r.best[i].rank, r.best[i].rounding, nil}, ranked{rank, rounding, nil}) > 0
+	}); sure < r.keep {
+		e.Note(fmt.Sprintf(wire.DiscardNote, notation.AppendPlain(nil, &value), sure))
+	}
+	return nil
 }
 
 // writeTo writes the best first.

@@ -28,7 +28,7 @@ import (
 // Format is a kind of file.
 type Format string
 
-// The formats. SMILES and SD are only read, and Feather is only written.
+// The formats. SMILES is only read, and Feather is only written.
 const (
 	CSV       Format = "csv"
 	TSV       Format = "tsv"

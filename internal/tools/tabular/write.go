@@ -68,11 +68,13 @@ func (l Layout) Check(p *tuple.Pattern) error {
 			}
 		}
 		return nil
+	case SD:
+		return l.checkItemNames()
 	case Parquet, Arrow, Feather:
 		_, err := l.parquetSchema(p)
 		return err
 	default:
-		return fmt.Errorf("cannot write the format %q; use csv, tsv, jsonl, parquet, arrow or feather", l.Format)
+		return fmt.Errorf("cannot write the format %q; use csv, tsv, jsonl, parquet, arrow, feather or sdf", l.Format)
 	}
 }
 
@@ -82,7 +84,7 @@ type Writer interface {
 	Close() error
 }
 
-// NewWriter starts a file of p's matches in a checked layout. In a text
+// NewWriter starts a file of p's matches in a checked layout other than SD. In a text
 // format, a file is whole after each batch, and continued leaves out the header.
 func (l Layout) NewWriter(w io.Writer, p *tuple.Pattern, continued bool) (Writer, error) {
 	if l.Format == Parquet {

@@ -425,12 +425,19 @@ class Space:
         return AsyncWatch(self._drive, self.name, pattern, since, timeout)
 
     async def table(
-        self, *pattern: object, names: Sequence[str] | None = None, timeout: float | None = None
+        self,
+        *pattern: object,
+        names: Sequence[str] | None = None,
+        top: int | None = None,
+        field: int | None = None,
+        lowest: bool = False,
+        timeout: float | None = None,
     ) -> pyarrow.Table:
         from ._files import tables
 
         command = tables.Command(self._client, self.name, timeout)
-        return await _in_thread(command, partial(tables.table, command, pattern, names))
+        ranking = tables.ranking_arguments(top, field, lowest)
+        return await _in_thread(command, partial(tables.table, command, pattern, names, ranking))
 
     async def drain(
         self,

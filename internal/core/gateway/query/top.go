@@ -27,8 +27,10 @@ type top struct {
 	bounded []*tuple.Best
 	// sorted is the size of its answer, once it has one.
 	sorted int
-	shards kernel.Sweep
-	pass   topPass
+	// bestDiscarded is the best of the shards'.
+	bestDiscarded []byte
+	shards        kernel.Sweep
+	pass          topPass
 }
 
 func (o *top) Validate(p *kernel.Preparer) error {
@@ -98,6 +100,7 @@ func (o *top) ask(shard uint32, most int) {
 			o.Conclude(0, &a.Outcome)
 			return
 		}
+		o.bestDiscarded = o.bests[0].BetterValue(o.bestDiscarded, a.Outcome.BestDiscarded)
 		switch o.shards.Hear(shard, a); {
 		case o.shards.IsSingle() && o.pass == wholePass:
 			o.send(&a.Outcome)
@@ -125,5 +128,6 @@ func (o *top) sendBest() {
 func (o *top) send(outcome *command.Outcome) {
 	reply := o.ReplyFor(0, outcome, &wire.Reply{})
 	reply.JoinsNumbers = o.cover != nil
+	o.noteDiscards(reply)
 	o.Reply(reply)
 }

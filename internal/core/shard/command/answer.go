@@ -57,13 +57,15 @@ type Outcome struct {
 	// Priority is that of the tuples that were taken.
 	Priority uint8 `msg:"p,omitempty"`
 	// MixedBytes is set if the Tuples of a large take may have column blocks, and is their size as rows. Replicas differ in that, but not in the rows.
-	MixedBytes uint32      `msg:"x,omitempty"`
-	Count      uint64      `msg:"n,omitempty"`
-	Tuples     []byte      `msg:"t,omitempty,zerocopy"`
-	Secret     uint64      `msg:"k,omitempty"`
-	Notes      []wire.Note `msg:"o,omitempty"`
-	Code       string      `msg:"e,omitempty"`
-	Message    string      `msg:"m,omitempty"`
+	MixedBytes uint32 `msg:"x,omitempty"`
+	Count      uint64 `msg:"n,omitempty"`
+	Tuples     []byte `msg:"t,omitempty,zerocopy"`
+	Secret     uint64 `msg:"k,omitempty"`
+	// BestDiscarded, in the answer to a Top, is as in a wire.Reply.
+	BestDiscarded []byte      `msg:"bd,omitempty"`
+	Notes         []wire.Note `msg:"o,omitempty"`
+	Code          string      `msg:"e,omitempty"`
+	Message       string      `msg:"m,omitempty"`
 	// Receipts are the messages that must arrive before a Settle or a move is answered, or before an undecided shipment can go on.
 	Receipts []Receipt `msg:"r,omitempty"`
 	// Attempt and Shard are the attempt in force, for Advance and Home.

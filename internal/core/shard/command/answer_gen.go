@@ -606,8 +606,8 @@ func (z BagVersion) Msgsize() (s int) {
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -649,41 +649,45 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Notes == nil {
+	if z.BestDiscarded == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Code == "" {
+	if z.Notes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Message == "" {
+	if z.Code == "" {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Receipts == nil {
+	if z.Message == "" {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Attempt == 0 {
+	if z.Receipts == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Shard == 0 {
+	if z.Attempt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.LostGroups == nil {
+	if z.Shard == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.ParkedGroups == nil {
+	if z.LostGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Unsaved == nil {
+	if z.ParkedGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
+	}
+	if z.Unsaved == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -741,6 +745,11 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.Secret)
 		}
 		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "bd"
+			o = append(o, 0xa2, 0x62, 0x64)
+			o = msgp.AppendBytes(o, z.BestDiscarded)
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "o"
 			o = append(o, 0xa1, 0x6f)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Notes)))
@@ -752,17 +761,17 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "e"
 			o = append(o, 0xa1, 0x65)
 			o = msgp.AppendString(o, z.Code)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "m"
 			o = append(o, 0xa1, 0x6d)
 			o = msgp.AppendString(o, z.Message)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "r"
 			o = append(o, 0xa1, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Receipts)))
@@ -773,17 +782,17 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Receipts[za0002].Position)
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "a"
 			o = append(o, 0xa1, 0x61)
 			o = msgp.AppendUint32(o, z.Attempt)
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "h"
 			o = append(o, 0xa1, 0x68)
 			o = msgp.AppendUint32(o, z.Shard)
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "lost"
 			o = append(o, 0xa4, 0x6c, 0x6f, 0x73, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.LostGroups)))
@@ -791,7 +800,7 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, z.LostGroups[za0003])
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "parked"
 			o = append(o, 0xa6, 0x70, 0x61, 0x72, 0x6b, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ParkedGroups)))
@@ -799,7 +808,7 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, z.ParkedGroups[za0004])
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "unsaved"
 			o = append(o, 0xa7, 0x75, 0x6e, 0x73, 0x61, 0x76, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Unsaved)))
@@ -895,6 +904,12 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Secret, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Secret")
+				return
+			}
+		case "bd":
+			z.BestDiscarded, bts, err = msgp.ReadBytesBytes(bts, z.BestDiscarded)
+			if err != nil {
+				err = msgp.WrapError(err, "BestDiscarded")
 				return
 			}
 		case "o":
@@ -1045,7 +1060,7 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Outcome) Msgsize() (s int) {
-	s = 3 + 2 + msgp.Uint8Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint8Size + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Tuples) + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize
+	s = 3 + 2 + msgp.Uint8Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint8Size + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Tuples) + 2 + msgp.Uint64Size + 3 + msgp.BytesPrefixSize + len(z.BestDiscarded) + 2 + msgp.ArrayHeaderSize
 	for za0001 := range z.Notes {
 		s += z.Notes[za0001].Msgsize()
 	}

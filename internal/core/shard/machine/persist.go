@@ -90,7 +90,7 @@ func (m *Machine) saveFeatures(r *ledgerRecord) {
 	r.Untallied = m.Tallies.UntalliedSpaces()
 	r.Spans, r.Parts, r.Respanned = m.Spans.Save()
 	c := m.Caps.Save()
-	r.Capped, r.Discarded, r.JobBags, r.Bars = c.Capped, c.Discarded, c.JobBags, c.Bars
+	r.Capped, r.Discarded, r.BestDiscards, r.JobBags, r.Bars = c.Capped, c.Discarded, c.BestDiscards, c.JobBags, c.Bars
 	r.Policies, r.Pauses = m.Policies.Save()
 	r.Announced, r.Expected, r.Moves = m.Moves.Save()
 	r.Delays, r.Time = m.Delays.Save()
@@ -108,7 +108,7 @@ func (m *Machine) loadFeatures(r *ledgerRecord) {
 	m.Requests.Load(r.Floor, r.Spilled, r.Kept)
 	m.Tallies.Load(r.Finished, r.Removed, r.Untallied)
 	m.Spans.Load(r.Spans, r.Parts, r.Respanned)
-	m.Caps.Load(caps.Saved{Capped: r.Capped, Discarded: r.Discarded, JobBags: r.JobBags, Bars: r.Bars})
+	m.Caps.Load(caps.Saved{Capped: r.Capped, Discarded: r.Discarded, BestDiscards: r.BestDiscards, JobBags: r.JobBags, Bars: r.Bars})
 	m.Policies.Load(r.Policies, r.Pauses)
 	m.Moves.Load(r.Announced, r.Expected, r.Moves)
 	m.Delays.Load(r.Delays, r.Time)

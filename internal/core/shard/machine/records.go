@@ -116,8 +116,9 @@ type ledgerRecord struct {
 	Running     []outbox.Running     `msg:"rn,omitempty"`
 	// Capped has the key of each bag that has a capRecord.
 	Capped []string `msg:"cb,omitempty"`
-	// Discarded is empty before version 6.
-	Discarded []base.BagCounter `msg:"cd,omitempty"`
+	// Discarded and BestDiscards are empty before version 6.
+	BestDiscards []caps.BestDiscard `msg:"cx,omitempty"`
+	Discarded    []base.BagCounter  `msg:"cd,omitempty"`
 	// Count and Tenures are empty before version 4.
 	Moves   []base.SpaceCounter `msg:"rk,omitempty"`
 	Tenures []command.Instant   `msg:"tn,omitempty"`

@@ -362,8 +362,8 @@ func (z *endedRecords) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(47)
-	var zb0001Mask uint64 /* 47 bits */
+	zb0001Len := uint32(48)
+	var zb0001Mask uint64 /* 48 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -485,49 +485,53 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Discarded == nil {
+	if z.BestDiscards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Moves == nil {
+	if z.Discarded == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Tenures == nil {
+	if z.Moves == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Policies == nil {
+	if z.Tenures == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Pauses == nil {
+	if z.Policies == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Usage == nil {
+	if z.Pauses == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Bookings == nil {
+	if z.Usage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.JobBags == nil {
+	if z.Bookings == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.Bars == nil {
+	if z.JobBags == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.ClaimUsages == nil {
+	if z.Bars == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.Kept == nil {
+	if z.ClaimUsages == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
+	}
+	if z.Kept == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -892,126 +896,138 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
-			// string "cd"
-			o = append(o, 0xa2, 0x63, 0x64)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Discarded)))
-			for za0028 := range z.Discarded {
-				o, err = z.Discarded[za0028].MarshalMsg(o)
+			// string "cx"
+			o = append(o, 0xa2, 0x63, 0x78)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.BestDiscards)))
+			for za0028 := range z.BestDiscards {
+				o, err = z.BestDiscards[za0028].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Discarded", za0028)
+					err = msgp.WrapError(err, "BestDiscards", za0028)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
-			// string "rk"
-			o = append(o, 0xa2, 0x72, 0x6b)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
-			for za0029 := range z.Moves {
-				o, err = z.Moves[za0029].MarshalMsg(o)
+			// string "cd"
+			o = append(o, 0xa2, 0x63, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Discarded)))
+			for za0029 := range z.Discarded {
+				o, err = z.Discarded[za0029].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0029)
+					err = msgp.WrapError(err, "Discarded", za0029)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
-			// string "tn"
-			o = append(o, 0xa2, 0x74, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Tenures)))
-			for za0030 := range z.Tenures {
-				o, err = z.Tenures[za0030].MarshalMsg(o)
+			// string "rk"
+			o = append(o, 0xa2, 0x72, 0x6b)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
+			for za0030 := range z.Moves {
+				o, err = z.Moves[za0030].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Tenures", za0030)
+					err = msgp.WrapError(err, "Moves", za0030)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
-			// string "po"
-			o = append(o, 0xa2, 0x70, 0x6f)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Policies)))
-			for za0031 := range z.Policies {
-				o, err = z.Policies[za0031].MarshalMsg(o)
+			// string "tn"
+			o = append(o, 0xa2, 0x74, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Tenures)))
+			for za0031 := range z.Tenures {
+				o, err = z.Tenures[za0031].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Policies", za0031)
+					err = msgp.WrapError(err, "Tenures", za0031)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
-			// string "ps"
-			o = append(o, 0xa2, 0x70, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Pauses)))
-			for za0032 := range z.Pauses {
-				o, err = z.Pauses[za0032].MarshalMsg(o)
+			// string "po"
+			o = append(o, 0xa2, 0x70, 0x6f)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Policies)))
+			for za0032 := range z.Policies {
+				o, err = z.Policies[za0032].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Pauses", za0032)
+					err = msgp.WrapError(err, "Policies", za0032)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
-			// string "us"
-			o = append(o, 0xa2, 0x75, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
-			for za0033 := range z.Usage {
-				o, err = z.Usage[za0033].MarshalMsg(o)
+			// string "ps"
+			o = append(o, 0xa2, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Pauses)))
+			for za0033 := range z.Pauses {
+				o, err = z.Pauses[za0033].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0033)
+					err = msgp.WrapError(err, "Pauses", za0033)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
-			// string "bk"
-			o = append(o, 0xa2, 0x62, 0x6b)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Bookings)))
-			for za0034 := range z.Bookings {
-				o, err = z.Bookings[za0034].MarshalMsg(o)
+			// string "us"
+			o = append(o, 0xa2, 0x75, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
+			for za0034 := range z.Usage {
+				o, err = z.Usage[za0034].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Bookings", za0034)
+					err = msgp.WrapError(err, "Usage", za0034)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
-			// string "jb"
-			o = append(o, 0xa2, 0x6a, 0x62)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.JobBags)))
-			for za0035 := range z.JobBags {
-				o, err = z.JobBags[za0035].MarshalMsg(o)
+			// string "bk"
+			o = append(o, 0xa2, 0x62, 0x6b)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Bookings)))
+			for za0035 := range z.Bookings {
+				o, err = z.Bookings[za0035].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "JobBags", za0035)
+					err = msgp.WrapError(err, "Bookings", za0035)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
-			// string "bc"
-			o = append(o, 0xa2, 0x62, 0x63)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Bars)))
-			for za0036 := range z.Bars {
-				o, err = z.Bars[za0036].MarshalMsg(o)
+			// string "jb"
+			o = append(o, 0xa2, 0x6a, 0x62)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.JobBags)))
+			for za0036 := range z.JobBags {
+				o, err = z.JobBags[za0036].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Bars", za0036)
+					err = msgp.WrapError(err, "JobBags", za0036)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+			// string "bc"
+			o = append(o, 0xa2, 0x62, 0x63)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Bars)))
+			for za0037 := range z.Bars {
+				o, err = z.Bars[za0037].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Bars", za0037)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "cu"
 			o = append(o, 0xa2, 0x63, 0x75)
 			o = msgp.AppendBytes(o, z.ClaimUsages)
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "ka"
 			o = append(o, 0xa2, 0x6b, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Kept)))
-			for za0037 := range z.Kept {
-				o, err = z.Kept[za0037].MarshalMsg(o)
+			for za0038 := range z.Kept {
+				o, err = z.Kept[za0038].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Kept", za0037)
+					err = msgp.WrapError(err, "Kept", za0038)
 					return
 				}
 			}
@@ -1627,174 +1643,193 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "cd":
+		case "cx":
 			var zb0029 uint32
 			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BestDiscards")
+				return
+			}
+			if cap(z.BestDiscards) >= int(zb0029) {
+				z.BestDiscards = (z.BestDiscards)[:zb0029]
+			} else {
+				z.BestDiscards = make([]caps.BestDiscard, zb0029)
+			}
+			for za0028 := range z.BestDiscards {
+				bts, err = z.BestDiscards[za0028].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "BestDiscards", za0028)
+					return
+				}
+			}
+		case "cd":
+			var zb0030 uint32
+			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Discarded")
 				return
 			}
-			if cap(z.Discarded) >= int(zb0029) {
-				z.Discarded = (z.Discarded)[:zb0029]
+			if cap(z.Discarded) >= int(zb0030) {
+				z.Discarded = (z.Discarded)[:zb0030]
 			} else {
-				z.Discarded = make([]base.BagCounter, zb0029)
+				z.Discarded = make([]base.BagCounter, zb0030)
 			}
-			for za0028 := range z.Discarded {
-				bts, err = z.Discarded[za0028].UnmarshalMsg(bts)
+			for za0029 := range z.Discarded {
+				bts, err = z.Discarded[za0029].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Discarded", za0028)
+					err = msgp.WrapError(err, "Discarded", za0029)
 					return
 				}
 			}
 		case "rk":
-			var zb0030 uint32
-			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0031 uint32
+			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
-			if cap(z.Moves) >= int(zb0030) {
-				z.Moves = (z.Moves)[:zb0030]
+			if cap(z.Moves) >= int(zb0031) {
+				z.Moves = (z.Moves)[:zb0031]
 			} else {
-				z.Moves = make([]base.SpaceCounter, zb0030)
+				z.Moves = make([]base.SpaceCounter, zb0031)
 			}
-			for za0029 := range z.Moves {
-				bts, err = z.Moves[za0029].UnmarshalMsg(bts)
+			for za0030 := range z.Moves {
+				bts, err = z.Moves[za0030].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0029)
+					err = msgp.WrapError(err, "Moves", za0030)
 					return
 				}
 			}
 		case "tn":
-			var zb0031 uint32
-			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0032 uint32
+			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Tenures")
 				return
 			}
-			if cap(z.Tenures) >= int(zb0031) {
-				z.Tenures = (z.Tenures)[:zb0031]
+			if cap(z.Tenures) >= int(zb0032) {
+				z.Tenures = (z.Tenures)[:zb0032]
 			} else {
-				z.Tenures = make([]command.Instant, zb0031)
+				z.Tenures = make([]command.Instant, zb0032)
 			}
-			for za0030 := range z.Tenures {
-				bts, err = z.Tenures[za0030].UnmarshalMsg(bts)
+			for za0031 := range z.Tenures {
+				bts, err = z.Tenures[za0031].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Tenures", za0030)
+					err = msgp.WrapError(err, "Tenures", za0031)
 					return
 				}
 			}
 		case "po":
-			var zb0032 uint32
-			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0033 uint32
+			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Policies")
 				return
 			}
-			if cap(z.Policies) >= int(zb0032) {
-				z.Policies = (z.Policies)[:zb0032]
+			if cap(z.Policies) >= int(zb0033) {
+				z.Policies = (z.Policies)[:zb0033]
 			} else {
-				z.Policies = make([]policy.Policy, zb0032)
+				z.Policies = make([]policy.Policy, zb0033)
 			}
-			for za0031 := range z.Policies {
-				bts, err = z.Policies[za0031].UnmarshalMsg(bts)
+			for za0032 := range z.Policies {
+				bts, err = z.Policies[za0032].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Policies", za0031)
+					err = msgp.WrapError(err, "Policies", za0032)
 					return
 				}
 			}
 		case "ps":
-			var zb0033 uint32
-			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0034 uint32
+			zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pauses")
 				return
 			}
-			if cap(z.Pauses) >= int(zb0033) {
-				z.Pauses = (z.Pauses)[:zb0033]
+			if cap(z.Pauses) >= int(zb0034) {
+				z.Pauses = (z.Pauses)[:zb0034]
 			} else {
-				z.Pauses = make([]command.Pause, zb0033)
+				z.Pauses = make([]command.Pause, zb0034)
 			}
-			for za0032 := range z.Pauses {
-				bts, err = z.Pauses[za0032].UnmarshalMsg(bts)
+			for za0033 := range z.Pauses {
+				bts, err = z.Pauses[za0033].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pauses", za0032)
+					err = msgp.WrapError(err, "Pauses", za0033)
 					return
 				}
 			}
 		case "us":
-			var zb0034 uint32
-			zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0035 uint32
+			zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Usage")
 				return
 			}
-			if cap(z.Usage) >= int(zb0034) {
-				z.Usage = (z.Usage)[:zb0034]
+			if cap(z.Usage) >= int(zb0035) {
+				z.Usage = (z.Usage)[:zb0035]
 			} else {
-				z.Usage = make([]usageRecord, zb0034)
+				z.Usage = make([]usageRecord, zb0035)
 			}
-			for za0033 := range z.Usage {
-				bts, err = z.Usage[za0033].UnmarshalMsg(bts)
+			for za0034 := range z.Usage {
+				bts, err = z.Usage[za0034].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0033)
+					err = msgp.WrapError(err, "Usage", za0034)
 					return
 				}
 			}
 		case "bk":
-			var zb0035 uint32
-			zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0036 uint32
+			zb0036, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Bookings")
 				return
 			}
-			if cap(z.Bookings) >= int(zb0035) {
-				z.Bookings = (z.Bookings)[:zb0035]
+			if cap(z.Bookings) >= int(zb0036) {
+				z.Bookings = (z.Bookings)[:zb0036]
 			} else {
-				z.Bookings = make([]command.Booking, zb0035)
+				z.Bookings = make([]command.Booking, zb0036)
 			}
-			for za0034 := range z.Bookings {
-				bts, err = z.Bookings[za0034].UnmarshalMsg(bts)
+			for za0035 := range z.Bookings {
+				bts, err = z.Bookings[za0035].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Bookings", za0034)
+					err = msgp.WrapError(err, "Bookings", za0035)
 					return
 				}
 			}
 		case "jb":
-			var zb0036 uint32
-			zb0036, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0037 uint32
+			zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "JobBags")
 				return
 			}
-			if cap(z.JobBags) >= int(zb0036) {
-				z.JobBags = (z.JobBags)[:zb0036]
+			if cap(z.JobBags) >= int(zb0037) {
+				z.JobBags = (z.JobBags)[:zb0037]
 			} else {
-				z.JobBags = make([]caps.JobBagsRecord, zb0036)
+				z.JobBags = make([]caps.JobBagsRecord, zb0037)
 			}
-			for za0035 := range z.JobBags {
-				bts, err = z.JobBags[za0035].UnmarshalMsg(bts)
+			for za0036 := range z.JobBags {
+				bts, err = z.JobBags[za0036].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "JobBags", za0035)
+					err = msgp.WrapError(err, "JobBags", za0036)
 					return
 				}
 			}
 		case "bc":
-			var zb0037 uint32
-			zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0038 uint32
+			zb0038, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Bars")
 				return
 			}
-			if cap(z.Bars) >= int(zb0037) {
-				z.Bars = (z.Bars)[:zb0037]
+			if cap(z.Bars) >= int(zb0038) {
+				z.Bars = (z.Bars)[:zb0038]
 			} else {
-				z.Bars = make([]caps.BarRecord, zb0037)
+				z.Bars = make([]caps.BarRecord, zb0038)
 			}
-			for za0036 := range z.Bars {
-				bts, err = z.Bars[za0036].UnmarshalMsg(bts)
+			for za0037 := range z.Bars {
+				bts, err = z.Bars[za0037].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Bars", za0036)
+					err = msgp.WrapError(err, "Bars", za0037)
 					return
 				}
 			}
@@ -1805,21 +1840,21 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "ka":
-			var zb0038 uint32
-			zb0038, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0039 uint32
+			zb0039, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Kept")
 				return
 			}
-			if cap(z.Kept) >= int(zb0038) {
-				z.Kept = (z.Kept)[:zb0038]
+			if cap(z.Kept) >= int(zb0039) {
+				z.Kept = (z.Kept)[:zb0039]
 			} else {
-				z.Kept = make([]base.SpaceCounter, zb0038)
+				z.Kept = make([]base.SpaceCounter, zb0039)
 			}
-			for za0037 := range z.Kept {
-				bts, err = z.Kept[za0037].UnmarshalMsg(bts)
+			for za0038 := range z.Kept {
+				bts, err = z.Kept[za0038].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Kept", za0037)
+					err = msgp.WrapError(err, "Kept", za0038)
 					return
 				}
 			}
@@ -1946,44 +1981,48 @@ func (z *ledgerRecord) Msgsize() (s int) {
 		s += msgp.StringPrefixSize + len(z.Capped[za0027])
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0028 := range z.Discarded {
-		s += z.Discarded[za0028].Msgsize()
+	for za0028 := range z.BestDiscards {
+		s += z.BestDiscards[za0028].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0029 := range z.Moves {
-		s += z.Moves[za0029].Msgsize()
+	for za0029 := range z.Discarded {
+		s += z.Discarded[za0029].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0030 := range z.Tenures {
-		s += z.Tenures[za0030].Msgsize()
+	for za0030 := range z.Moves {
+		s += z.Moves[za0030].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0031 := range z.Policies {
-		s += z.Policies[za0031].Msgsize()
+	for za0031 := range z.Tenures {
+		s += z.Tenures[za0031].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0032 := range z.Pauses {
-		s += z.Pauses[za0032].Msgsize()
+	for za0032 := range z.Policies {
+		s += z.Policies[za0032].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0033 := range z.Usage {
-		s += z.Usage[za0033].Msgsize()
+	for za0033 := range z.Pauses {
+		s += z.Pauses[za0033].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0034 := range z.Bookings {
-		s += z.Bookings[za0034].Msgsize()
+	for za0034 := range z.Usage {
+		s += z.Usage[za0034].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0035 := range z.JobBags {
-		s += z.JobBags[za0035].Msgsize()
+	for za0035 := range z.Bookings {
+		s += z.Bookings[za0035].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0036 := range z.Bars {
-		s += z.Bars[za0036].Msgsize()
+	for za0036 := range z.JobBags {
+		s += z.JobBags[za0036].Msgsize()
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0037 := range z.Bars {
+		s += z.Bars[za0037].Msgsize()
 	}
 	s += 3 + msgp.BytesPrefixSize + len(z.ClaimUsages) + 3 + msgp.ArrayHeaderSize
-	for za0037 := range z.Kept {
-		s += z.Kept[za0037].Msgsize()
+	for za0038 := range z.Kept {
+		s += z.Kept[za0038].Msgsize()
 	}
 	return
 }

@@ -205,13 +205,22 @@ def drain(command: Command, arguments: list[str]) -> int:
     return count
 
 
-def table(command: Command, pattern: Fields, names: Sequence[str] | None) -> pyarrow.Table:
+def ranking_arguments(top: int | None, field: int | None, lowest: bool) -> list[str]:
+    if top is None and (field is not None or lowest):
+        raise Invalid("field and lowest need top")
+    flags = {"top": top, "by": field, "lowest": lowest or None}
+    return [f"--{name}={value}" for name, value in flags.items() if value is not None]
+
+
+def table(
+    command: Command, pattern: Fields, names: Sequence[str] | None, ranking: list[str]
+) -> pyarrow.Table:
     ipc = import_arrow().ipc
     if names is not None and (
         isinstance(names, str) or {len(names), len(set(names))} != {len(pattern)}
     ):
         raise Invalid(f"names needs {len(pattern)} different names, one for each field")
-    arguments = ["export", "--format=arrow", pattern_to_json(pattern)]
+    arguments = ["export", "--format=arrow", *ranking, pattern_to_json(pattern)]
     for tries in range(1, _SCAN_TRIES + 1):
         try:
             found, notes = command.read(arguments, lambda rows: ipc.open_stream(rows).read_all())

@@ -10,6 +10,7 @@ from contextlib import suppress
 from dataclasses import replace
 from typing import Any, NamedTuple, TypeVar
 
+from .._log import warn
 from .._transport import wire
 from .._transport.call import Call, Steps, ignore, millis, seconds
 from .._transport.wire import Message
@@ -205,7 +206,13 @@ def top(
         raise Invalid(f"the pattern has no field {field!r}; fields count from 0")
     request["max"] = positive("limit", limit, wire.MAX_BATCH_TUPLES)
     request["field"], request["lowest"] = operator.index(position), bool(lowest)
-    return new_call(space, request, many)
+    return new_call(space, request, _ranked)
+
+
+def _ranked(reply: Message) -> list[Tuple]:
+    if note := reply.get("message"):
+        warn(note)
+    return many(reply)
 
 
 def rank(
@@ -276,7 +283,7 @@ def rank(
         fields[position] = kinds[0]
         plain = ask(fields)
         request = {**plain.request, "numbers": sum(1 << i for i in either)}
-        call = new_call(space, request, lambda r: many(r) if r.get("joins_numbers") else None)
+        call = new_call(space, request, lambda r: _ranked(r) if r.get("joins_numbers") else None)
         call.timeout = plain.timeout
         try:
             found: list[Tuple] | None = yield call

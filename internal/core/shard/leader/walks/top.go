@@ -62,7 +62,12 @@ func (t *topSearch) step() (ended bool) {
 func (t *topSearch) answer() *command.Answer {
 	outcome := command.BestOutcome(t.best)
 	t.leader.Spend(offerCost * int(outcome.Count)) // for sorting them
+	outcome.BestDiscarded = t.bestDiscarded()
 	return &command.Answer{Outcome: outcome}
+}
+
+func (t *topSearch) bestDiscarded() []byte {
+	return t.leader.Machine.Caps.BestDiscarded(t.Space, t.Pattern, t.best.Ranking)
 }
 
 func (t *topSearch) stop() {}

@@ -48,6 +48,9 @@ func (s *topSearches) answer() *command.Answer {
 		bests = append(bests, t.best)
 	}
 	outcome := command.BestOutcome(bests...)
+	for _, t := range s.searches {
+		outcome.BestDiscarded = t.best.BetterValue(outcome.BestDiscarded, t.bestDiscarded())
+	}
 	s.leader.Spend(offerCost * int(outcome.Count))
 	return &command.Answer{Outcome: outcome}
 }

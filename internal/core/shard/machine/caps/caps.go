@@ -45,6 +45,8 @@ type cappedBag struct {
 	isSaved  bool
 	// discarded counts the tuples that this and earlier caps have dropped or kept out, from version 6 on.
 	discarded uint64
+	// bestDiscards has one for each ranking that those caps have had.
+	bestDiscards []BestDiscard
 }
 
 func (st *State) newCappedBag(key store.BagKey, c command.Cap) *cappedBag {
@@ -128,7 +130,7 @@ func (st *State) Set(c *command.SetCap) {
 	st.jobBags.endBars(key, c.Cap.Serial)
 	if earlier := st.byBag[key]; earlier != nil {
 		earlier.ranked.deletePages()
-		b.discarded = earlier.discarded
+		b.discarded, b.bestDiscards = earlier.discarded, earlier.bestDiscards
 	}
 	st.byBag[key] = b
 	st.easeInheritedCaps(key, before, c.Cap)
@@ -184,6 +186,7 @@ func (st *State) Trim(c *command.Trim) {
 			losers = b.appendExcess(losers)
 		} else {
 			losers = append(losers, s.place)
+			b.noteDiscard(s.rank)
 		}
 	}
 	b.unranked[0].First, b.isSaved = uint64(placeOf(bag.Priority(), end)), false
@@ -228,11 +231,18 @@ func (b *cappedBag) eachAdmitted(batch []byte, at place, visit func(row []byte))
 		size, _, _ := like.Next(batch)
 		next := batch[:size]
 		if batch = batch[size:]; !tuple.StartsWithColumns(next) {
-			if b.admits(b.standingOf(next, at)) {
+			if s := b.standingOf(next, at); b.admits(s) {
 				visit(next)
+			} else {
+				b.noteDiscard(s.rank)
 			}
-		} else if values := tuple.ColumnExtent(next, int(b.Field)); b.admits(standing{min(b.rank(values.Low), b.rank(values.High)), at}) {
+			continue
+		}
+		values := tuple.ColumnExtent(next, int(b.Field))
+		if best := min(b.rank(values.Low), b.rank(values.High)); b.admits(standing{best, at}) {
 			b.eachAdmitted(tuple.Rows(next), at, visit)
+		} else if !values.IsEmpty() {
+			b.noteDiscard(best)
 		}
 	}
 }
@@ -278,6 +288,7 @@ func (st *State) DropExcess() {
 
 func (b *cappedBag) appendExcess(losers []place) []place {
 	for b.ranked.count() > int(b.Keep) {
+		b.noteDiscard(b.ranked.worst().rank)
 		losers = append(losers, b.ranked.removeWorst())
 	}
 	return losers
@@ -333,7 +344,7 @@ func (st *State) Save() (ledger Saved) {
 	for _, key := range st.CappedBags() {
 		ledger.Capped = append(ledger.Capped, string(key))
 		b := st.byBag[key]
-		if b.isSaved {
+		if ledger.BestDiscards = append(ledger.BestDiscards, b.bestDiscards...); b.isSaved {
 			continue
 		}
 		if b.ranked.paged == 0 {
@@ -368,12 +379,18 @@ func (st *State) Load(ledger Saved) {
 			st.byBag[key] = b
 		}
 	}
+	for _, best := range ledger.BestDiscards {
+		if b := st.byBag[store.BagKey(best.Bag)]; b != nil {
+			b.bestDiscards = append(b.bestDiscards, best)
+		}
+	}
 }
 
 // Saved is this package's share of the shard's ledger record.
 type Saved struct {
-	Capped    []string
-	Discarded []base.BagCounter
-	JobBags   []JobBagsRecord
-	Bars      []BarRecord
+	Capped       []string
+	Discarded    []base.BagCounter
+	JobBags      []JobBagsRecord
+	Bars         []BarRecord
+	BestDiscards []BestDiscard
 }

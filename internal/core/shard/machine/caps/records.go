@@ -23,6 +23,14 @@ type BarRecord struct {
 	Attempt uint64 `msg:"a"`
 }
 
+// BestDiscard is the best rank that a bag's caps with one ranking have discarded.
+type BestDiscard struct {
+	Bag    string `msg:"b"`
+	Field  uint32 `msg:"f"`
+	Lowest bool   `msg:"l"`
+	Rank   uint64 `msg:"r"`
+}
+
 // capRecord is a cappedBag. Ranked has a rank and a place for each tuple, the worst first.
 type capRecord struct {
 	Cap      command.Cap
