@@ -39,4 +39,5 @@ The StatefulSet's controller ignores the disruption budget. `OrderedReady` would
 ## What only the real programs showed
 
 - A requeued job that is started in the same second fails with "Job credential revoked". So the delay is cut to two seconds, and not to none.
+- A worker that failed at once ended its job while the idle step was starting. The step missed Slurm's signal, and held the machine for `KillWait`. Now the script ends the step by closing its input, and waits for it.
 - Prometheus 2.42 accepted the discovery's `authorization` without a `type`, and so did `promtool`, but every request was then refused with 401.

@@ -43,17 +43,23 @@ worker=$!
 [[ -z $signal ]] || pass_on "$signal"
 
 # When a preemption's grace begins, Slurm signals only the job's steps. So an idle step listens for the worker.
+listener=
 if [[ -n ${SLURM_JOB_ID-} ]]; then
-  {
-    srun --overlap --quiet --nodes 1 --ntasks 1 --job-name notice sleep infinity </dev/null &>/dev/null || true
+  exec 7> >(
+    srun --overlap --immediate=60 --quiet --nodes 1 --ntasks 1 --job-name notice cat - &>/dev/null || true
     if preempted; then kill -USR1 $$; fi
-  } &
+  )
+  listener=$!
 fi
 
 # A signal ends a wait early. The last wait repeats the worker's status.
 while kill -0 "$worker" 2>/dev/null; do wait "$worker" || true; done
 status=0
 wait "$worker" || status=$?
+
+# The step ends with its input. If it were still starting at the job's end, it would miss Slurm's signal and hold the machine.
+exec 7>&-
+[[ -z $listener ]] || wait "$listener" 2>/dev/null || true
 
 # Status 3 says that the worker has left before the campaign's end, as it was told to. A notice can also end one that is starting up.
 if ((status == 3 || status == 128 + $(kill -l USR1))); then

@@ -25,7 +25,7 @@ SlurmdParameters=config_overrides
 SchedulerParameters=sched_interval=1,bf_interval=1,batch_sched_delay=0
 MessageTimeout=60
 BatchStartTimeout=300
-KillWait=300
+KillWait=3600
 MinJobAge=3600
 OverTimeLimit=60
 PreemptType=preempt/partition_prio

@@ -3,7 +3,7 @@ one_server
 put_jobs 1 6
 worker=$(submit -p scavenge "$workers" "$PWD" "$pattern" --jobs 2 --grace 1h -- ./job.sh)
 await '[[ $(lines starts) == 2 && $(squeue -h -s -j "$worker" -o %j) == *notice* ]]'
-await 'pgrep -x -f "\S*sleep infinity" >/dev/null'
+await 'pgrep -x -f "/\S*/cat -" >/dev/null'
 urgent=$(submit -p urgent -c 16 --wrap 'until [ -e urgent-ends ]; do sleep 0.2; done')
 await has_notice
 touch go
