@@ -44,6 +44,12 @@ type (
 	Balancer = kernel.Balancer
 )
 
+// RoundStep is the step of the rounds in which lingering requests start.
+const RoundStep = kernel.RoundStep
+
+// MayBeReadLate reports whether a request can afford to lie unread for a RoundStep.
+func MayBeReadLate(r *wire.Request) bool { return kernel.MayBeReadLate(r) }
+
 // Gateway is the clients of one node. Its methods are called on the loop, unless they say otherwise.
 type Gateway struct {
 	*kernel.Gateway
@@ -76,6 +82,7 @@ func New(e env.Env, links *link.Links, c kernel.Cluster, memoryBytes int64) *Gat
 // Flush ends the gateway's turn. If it reports more, the next should not wait for an event.
 func (g *Gateway) Flush() (more bool) {
 	w := &g.wiring
+	g.Rounds.Advance()
 	w.reads.Flush()
 	w.finish.Flush()
 	w.query.MergeTops()
@@ -91,6 +98,7 @@ func (g *Gateway) Tick() {
 	g.StartTick()
 	w.reads.Tick()
 	w.finish.Tick()
+	g.Rounds.Tick()
 	g.Leases.Tick()
 	w.manage.ResumeDrops()
 	w.take.KeepAttempts()

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/env"
-	"github.com/shardline/shardline/internal/core/gateway/finish"
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/gateway/gatewaytest"
 	"github.com/shardline/shardline/internal/core/gateway/reads"
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -162,7 +162,7 @@ func TestUnhurriedSettlesWaitForEachOtherOnlyAtABusyGateway(t *testing.T) {
 		require.Equal(t, claims, settle.Claims)
 		call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done}, Others: slices.Repeat([]command.Outcome{{Status: command.Done}}, len(claims)-1)})
 	}
-	for range finish.LingerFrom {
+	for range kernel.LingerFrom {
 		send(true)
 		expect(secret)
 	}

@@ -38,11 +38,11 @@ func (*polled) shutdown(int)                      {}
 func (*polled) control(func(uintptr))             {}
 func (*polled) duplicate() *os.File               { return nil }
 
-// CanPoll says that Pollers take no connections on this system.
-const CanPoll = false
+// HandTo does nothing.
+func (*Poller) HandTo(*Poller, *Conn, func()) {}
 
-// Sleep pauses between Polls.
-func Sleep(d time.Duration) { time.Sleep(d) }
+// Len is zero.
+func (*Poller) Len() int { return 0 }
 
 // NoteUnread does nothing, since every connection has a reader of its own.
 func (p *Poller) NoteUnread() {}

@@ -13,15 +13,3 @@ import (
 func SharpenSleep() {
 	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(time.Microsecond), 0)
 }
-
-// Sleep blocks the thread for about d, or less if a signal comes. It is for pauses between
-// Polls: time.Sleep rounds up to a millisecond in an idle process, and costs more.
-func Sleep(d time.Duration) {
-	slack, _, errno := unix.RawSyscall(unix.SYS_PRCTL, unix.PR_GET_TIMERSLACK, 0, 0)
-	if errno == 0 {
-		d -= time.Duration(slack)
-	}
-	if d > 0 {
-		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(d))), nil)
-	}
-}

@@ -1,45 +1,46 @@
 package finish
 
-import "github.com/shardline/shardline/internal/core/threshold"
+import (
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
 
-// A machine that has jobs in stock is in no hurry for its reply, and says so. A busy gateway starts such requests together, at
-// its next tick. They then share their precheck, commands, log entries, syncs and packets, while no other request waits.
+// A machine that has jobs in stock is in no hurry for its reply, and says so. Its settle may then wait for a round (kernel/rounds.go).
 
-// Requests linger if the last tick had LingerFrom of them, and until they have lingeringGroups, which keeps their turn short.
-var LingerFrom, lingeringGroups = threshold.Of(8, 0), threshold.Of(1024, 6)
+// sampledEvery is how seldom a lingering settle's results are looked at, apart from the first in each step.
+const sampledEvery = 16
 
-// lingering is the settles that have yet to begin.
-type lingering struct {
-	settles []*settle
-	groups  int
-	// offered counts this tick's requests that may linger.
-	offered int
-	isOn    bool
+// samples picks the lingering settles whose bags are noted.
+type samples struct {
+	step  uint64
+	count int
 }
 
-// add reports false if the request should begin at once.
-func (l *lingering) add(o *settle) bool {
-	if l.offered++; !l.isOn {
-		return false
+func (o *settle) lingers() bool {
+	return o.room.Rounds.Linger(o, o.Request.Request, o.shard, max(len(o.groups), 1))
+}
+
+// StartInRound implements kernel.Lingerer.
+func (o *settle) StartInRound() {
+	s := &o.room.samples
+	if step := o.room.Rounds.Step(); s.step != step {
+		*s = samples{step: step}
 	}
-	l.settles = append(l.settles, o)
-	if l.groups += max(len(o.groups), 1); l.groups >= lingeringGroups {
-		l.release()
-	}
-	return true
-}
-
-func (l *lingering) tick() {
-	l.isOn, l.offered = l.offered >= LingerFrom, 0
-	l.release()
-}
-
-func (l *lingering) release() {
-	for _, o := range l.settles {
-		if !o.Ended() {
-			o.begin()
+	if len(o.Tuples) > 0 && len(o.groups) > 0 {
+		if s.count++; s.count%sampledEvery == 1 {
+			o.noteFilledBags()
 		}
 	}
-	clear(l.settles)
-	l.settles, l.groups = l.settles[:0], 0
+	o.begin()
+}
+
+func (o *settle) noteFilledBags() {
+	var (
+		fields    [8]tuple.Field
+		signature [64]byte
+	)
+	for _, parcel := range o.groups[0].effects {
+		for _, run := range parcel.Runs {
+			o.room.NoteFilling(o.Space, tuple.AppendSignature(signature[:0], tuple.Fields(run.Tuples, fields[:])))
+		}
+	}
 }

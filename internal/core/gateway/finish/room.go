@@ -14,7 +14,7 @@ type Room struct {
 	reads     *reads.Room
 	tables    *stock.Room
 	merger    merger
-	lingering lingering
+	samples   samples
 	prechecks precheckRate
 }
 
@@ -35,8 +35,5 @@ func (g *Room) OperationFor(op wire.Op) kernel.Operation {
 	}
 }
 
-// Tick begins the requests that have waited for company.
-func (g *Room) Tick() {
-	g.prechecks.tick()
-	g.lingering.tick()
-}
+// Tick is called at each of the gateway's.
+func (g *Room) Tick() { g.prechecks.tick() }

@@ -40,7 +40,7 @@ type settle struct {
 var _ kernel.ClaimEnder = (*settle)(nil)
 
 func (o *settle) Start() {
-	if !o.Linger || !o.room.lingering.add(o) {
+	if !o.lingers() {
 		o.begin()
 	}
 }

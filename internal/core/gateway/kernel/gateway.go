@@ -46,6 +46,8 @@ type Gateway struct {
 	Memory  int
 	// Places is the memory of reservation pools and probes.
 	Places memory.Places
+	// Rounds are the requests that linger.
+	Rounds Rounds
 	// Stats counts what the gateway has done.
 	Stats Stats
 
@@ -63,6 +65,7 @@ type Gateway struct {
 	heavyClients int
 	shares       [costlyKinds]share
 	starved      map[QueryKey]bool
+	filled       map[bagKey]*FilledBag
 	rush         rush
 	cutOff       cutOffWatch
 	// standbys are in the order in which their clients are sent elsewhere, as one was at standbyMovedAt.
@@ -92,7 +95,9 @@ func New(e env.Env, links *link.Links, c Cluster, memoryBytes int, rooms Rooms) 
 	g := &Gateway{
 		Env: e, Links: links, Cluster: c, Spans: span.NewCache(links), Leases: leases.New(e, links, c), Memory: memoryBytes,
 		rooms: rooms, starved: map[QueryKey]bool{}, timers: map[uint64][]func(){},
+		Rounds: Rounds{env: e}, filled: map[bagKey]*FilledBag{},
 	}
+	g.Rounds.Tick()
 	g.NoteFreeMemory(memoryBytes)
 	g.Places.LimitQueue(memoryBytes / 4)
 	return g
@@ -125,6 +130,7 @@ func (g *Gateway) StartTick() {
 	g.Spans.Tick()
 	g.Places.Tick(g.Env.Now())
 	g.reweighFanned()
+	g.forgetFilledBags()
 }
 
 // Ticks counts the ticks so far.

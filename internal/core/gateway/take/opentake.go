@@ -12,7 +12,6 @@ import (
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
-	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -81,6 +80,8 @@ type openTake struct {
 	hasProbedEarly, sawNone bool
 	// hasHeardWide is set if its bag is wide, which the gateway may have yet to learn.
 	hasHeardWide bool
+	// hasLingered is set if it has had its chance to wait for a round.
+	hasLingered bool
 	// isInOtherArea is set while a take with OrWaiting looks for waiting matches. keepsArea stops its turns.
 	isInOtherArea, keepsArea bool
 	// stock is the table by which an unnamed claim chooses its shard. Any other take may have it as urgency, to try urgent tuples first.
@@ -99,6 +100,9 @@ var (
 )
 
 func (t *openTake) Start() {
+	if !t.hasLingered && t.room.joinsRound(&t.Request, func() kernel.Operation { return &openTake{room: t.room, hasLingered: true} }) {
+		return
+	}
 	t.Area = t.TakenArea()
 	t.startPatience()
 	if t.takesEitherArea() {
@@ -370,6 +374,7 @@ func (t *openTake) decide(attempt wire.Attempt, asked command.Command) {
 			return
 		}
 		t.NoteHaul(attempt.Shard, &a.Outcome)
+		noteIfBehind(&t.Request, a)
 		t.noteYield(attempt.Shard, a.Outcome.Count, a.Stock)
 		reply := t.ReplyFor(attempt.Shard, &a.Outcome, &wire.Reply{})
 		reply.Hint = t.hint(attempt.Shard, a)
@@ -386,8 +391,7 @@ func (t *openTake) hint(shard uint32, a *command.Answer) *wire.Attempt {
 			return &wire.Attempt{Number: 1, Shard: k.Shard()}
 		}
 	}
-	filled := a.Outcome.Count >= uint64(t.Max) || len(a.Outcome.Tuples) >= limits.BatchBytes/2
-	if a.Stock == 0 || !filled && !leavesBacklog(a.Outcome.Count, a.Stock) || t.Name != "" {
+	if a.Stock == 0 || !isFull(&t.Request, a) || t.Name != "" {
 		return nil
 	}
 	return &wire.Attempt{Number: 1, Shard: shard}

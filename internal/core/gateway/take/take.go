@@ -52,6 +52,7 @@ func (o *blocking) answered(a *command.Answer) {
 	}
 	if o.Op == wire.OpIn || o.Op == wire.OpInp || o.Op == wire.OpUpdate {
 		o.NoteHaul(o.Span.Home(), &a.Outcome)
+		noteIfBehind(&o.Request, a)
 	}
 	o.Conclude(o.Span.Home(), &a.Outcome)
 }
@@ -63,6 +64,8 @@ type directedTake struct {
 	reserving *link.Call
 	// isRecorded is set if the home has said that it has the outcome.
 	isRecorded bool
+	// hasLingered is set if it has waited for a round.
+	hasLingered bool
 }
 
 var (
@@ -71,6 +74,10 @@ var (
 )
 
 func (o *directedTake) Start() {
+	later := func() kernel.Operation { return &directedTake{blocking: blocking{room: o.room}, hasLingered: true} }
+	if !o.hasLingered && o.room.joinsRound(&o.Request, later) {
+		return
+	}
 	if !o.isRecorded && o.PassesOverHome() {
 		o.runAsOpenTake()
 		return
@@ -84,7 +91,7 @@ func (o *blocking) runAsOpenTake() {
 	if o.PatienceMillis > 0 {
 		o.PatienceMillis -= uint32(min((o.Gateway.Env.Now() - o.Began()).Milliseconds(), int64(o.PatienceMillis)-1))
 	}
-	o.RunAs(&openTake{room: o.room, hasHeardWide: true})
+	o.RunAs(&openTake{room: o.room, hasHeardWide: true, hasLingered: true})
 }
 
 func (o *directedTake) IsClosable() bool { return o.isRecorded || !o.PassesOverHome() }

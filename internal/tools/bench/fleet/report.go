@@ -104,6 +104,7 @@ func (t *trial) requests() bench.Report {
 			r[op+"_per_s"], r[op+"_mean_ms"] = round(count/seconds), round(1000*rise(`request_duration_seconds_sum{op="`+op+`"}`)/count)
 		}
 	}
+	r["turns_per_s"], r["log_syncs_per_s"] = round(rise("turn_duration_seconds_count")/seconds), round(rise("log_syncs_total")/seconds)
 	r["log_entries_per_s"] = round(rise("entries_total") / seconds)
 	return r
 }

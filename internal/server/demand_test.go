@@ -9,7 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/core/env"
 )
 
-func TestOnlyClientsInNoHurryGetABeat(t *testing.T) {
+func TestOnlyClientsInNoHurryAreReadInRounds(t *testing.T) {
 	const ms = time.Millisecond
 	// A stream is requests of one kind: how many a second, and each one's pause and wait.
 	type stream struct {
@@ -19,22 +19,20 @@ func TestOnlyClientsInNoHurryGetABeat(t *testing.T) {
 	campaign := []stream{{1400, 1400 * ms, 5 * ms}, {1400, 0, ms}}
 	for name, test := range map[string]struct {
 		streams []stream
-		beat    bool
 		gap     time.Duration
 	}{
-		"long jobs":                 {streams: campaign, beat: true},
-		"long jobs and a collector": {streams: append([]stream{{500, 0, 2 * ms}}, campaign...), beat: true},
+		"long jobs":                 {streams: campaign, gap: leisureGap},
+		"long jobs and a collector": {streams: append([]stream{{500, 0, 2 * ms}}, campaign...), gap: leisureGap},
 		"a queue at a hot tuple":    {streams: append([]stream{{300, 0, 1000 * ms}}, campaign...)},
 		"a lone worker":             {streams: []stream{{1000, 0, ms}}},
 		"a few short jobs":          {streams: []stream{{1000, 20 * ms, 3 * ms}}},
 		"a trickle":                 {streams: []stream{{100, time.Hour, ms}}},
-		"more than one core serves": {streams: []stream{{50_000, 200 * ms, 5 * ms}}, gap: mostReadGap},
+		"more than one core serves": {streams: []stream{{50_000, 200 * ms, 50 * ms}}, gap: mostReadGap},
 		"many very short jobs":      {streams: []stream{{50_000, 8 * ms, 2 * ms}}, gap: ms / 2},
 		"a few quick readers":       {streams: []stream{{50_000, 0, ms / 2}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var d demand
-			var beat bool
 			for range 100 {
 				for _, s := range test.streams {
 					for range s.rate / int(time.Second/env.TickInterval) {
@@ -42,14 +40,13 @@ func TestOnlyClientsInNoHurryGetABeat(t *testing.T) {
 						d.noteAnswer(s.waited)
 					}
 				}
-				beat = d.tick()
+				d.tick()
 			}
-			require.Equal(t, test.beat, beat)
 			require.InDelta(t, test.gap, d.readGap(), float64(test.gap)/100)
 			for range 50 {
-				beat = d.tick()
+				d.tick()
 			}
-			require.False(t, beat, "the beat outlasts its clients")
+			require.Zero(t, d.readGap(), "the gap outlasts its clients")
 		})
 	}
 }
