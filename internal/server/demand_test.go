@@ -27,7 +27,8 @@ func TestOnlyClientsInNoHurryAreReadInRounds(t *testing.T) {
 		"a lone worker":             {streams: []stream{{1000, 0, ms}}},
 		"a few short jobs":          {streams: []stream{{1000, 20 * ms, 3 * ms}}},
 		"a trickle":                 {streams: []stream{{100, time.Hour, ms}}},
-		"more than one core serves": {streams: []stream{{50_000, 200 * ms, 50 * ms}}, gap: mostReadGap},
+		"more than one core serves": {streams: []stream{{50_000, 200 * ms, 5 * ms}}, gap: leisureGap},
+		"many short jobs":           {streams: []stream{{50_000, 40 * ms, 5 * ms}}, gap: mostReadGap},
 		"many very short jobs":      {streams: []stream{{50_000, 8 * ms, 2 * ms}}, gap: ms / 2},
 		"a few quick readers":       {streams: []stream{{50_000, 0, ms / 2}}},
 	} {

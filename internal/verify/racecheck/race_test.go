@@ -18,7 +18,7 @@ import (
 var workloads = []string{
 	"campaign --jobs 5000 --kill-leader --restart-after 500ms",
 	"campaign --jobs 5000 --keyed --freeze-leader --restart-after 1s",
-	"campaign --jobs 5000 --workers 1500 --rate 600 --kill-leader --restart-after 500ms", // on a beat
+	"campaign --jobs 5000 --workers 1500 --rate 600 --kill-leader --restart-after 500ms", // read in rounds
 	"hot --mode take",
 	"wildcard",
 	"storm --mode open",
