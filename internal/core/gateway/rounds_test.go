@@ -57,7 +57,7 @@ func (f *slowFleet) work(shard, millis uint32, steps int) (rounds []uint64) {
 }
 
 func TestEachShardHasRoundsOfItsOwnThatFitItsRequests(t *testing.T) {
-	for millis, length := range map[uint32]uint64{0: 1, 59: 1, 60: 2, 179: 4, 180: 8, 340: 16, 1 << 31: 16} {
+	for millis, length := range map[uint32]uint64{0: 1, 59: 1, 60: 2, 179: 4, 180: 8, 1 << 31: 8} {
 		for shard := range uint32(3) {
 			f := &slowFleet{rig: newRig(t, wire.LatestVersion)}
 			rounds := f.work(shard, millis, 3*kernel.LongestRound+1)
@@ -132,7 +132,7 @@ func TestACollectorJoinsTheRoundsOnlyWhileItsBagFillsAndItKeepsUp(t *testing.T) 
 	call.answer(status(command.Cancelled))
 	collector.expectReply()
 
-	f.pass(2 * kernel.LongestRound * RoundStep)
+	f.pass(4 * kernel.LongestRound * RoundStep)
 	f.answerSettles()
 	take("result", batch)
 	expectTake(1)

@@ -34,5 +34,5 @@ func (r *Request) FilledBag() *FilledBag {
 }
 
 func (g *Gateway) forgetFilledBags() {
-	maps.DeleteFunc(g.filled, func(_ bagKey, bag *FilledBag) bool { return g.ticks-bag.filledIn > LongestRound })
+	maps.DeleteFunc(g.filled, func(_ bagKey, bag *FilledBag) bool { return g.ticks-bag.filledIn > 2*LongestRound })
 }

@@ -19,8 +19,8 @@ import (
 const (
 	// RoundStep is the length of the shortest round. A node may also take that long to read a request that can wait for longer.
 	RoundStep = env.TickInterval
-	// LongestRound is in steps.
-	LongestRound = 16
+	// LongestRound is in steps. With a longer one, clients would ping while they wait.
+	LongestRound = 8
 )
 
 // Requests linger if the last round had LingerFrom of them, and until their step has stepWeight, which keeps its turn short.
