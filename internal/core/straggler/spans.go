@@ -24,8 +24,22 @@ func bucketStart(millis uint64) uint64 {
 	return millis >> shift << shift
 }
 
+// bucketNumber counts the buckets that there can be before the one of a time.
+func bucketNumber(millis uint64) int {
+	shift := max(bits.Len64(millis)-precisionBits, 0)
+	return shift<<(precisionBits-1) + int(millis>>shift)
+}
+
+// find first tries the place that a bucket has if none is missing between it and the middle one. That holds for
+// all common times, and spares every replica a search through cold memory for each finished job.
 func (s Spans) find(millis uint64) (place int, found bool) {
-	return slices.BinarySearchFunc(s, bucketStart(millis), func(b bucket, start uint64) int { return cmp.Compare(b.Start, start) })
+	start := bucketStart(millis)
+	if middle := len(s) / 2; len(s) > 0 {
+		if place = middle + bucketNumber(start) - bucketNumber(s[middle].Start); place >= 0 && place < len(s) && s[place].Start == start {
+			return place, true
+		}
+	}
+	return slices.BinarySearchFunc(s, start, func(b bucket, start uint64) int { return cmp.Compare(b.Start, start) })
 }
 
 // Add counts a time.

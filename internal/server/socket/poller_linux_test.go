@@ -1,6 +1,9 @@
 package socket
 
 import (
+	"bytes"
+	"crypto/rand"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -53,5 +56,33 @@ func TestInputThatComesWhileMutedIsReadThoughEarlierInputHadWokenThePoller(t *te
 		writeAndAwait(func() {})
 		p.poller.Mute()
 		writeAndAwait(p.poller.Unmute)
+	}
+}
+
+func TestAConnectionThatChangesPollersAfterEveryRoundLosesNothing(t *testing.T) {
+	p := connect(t, true, true)
+	var pollers [2]*Poller
+	var moves atomic.Int64
+	for i := range pollers {
+		var err error
+		pollers[i], err = NewPoller(64, func() { pollers[i].HandTo(pollers[1-i], p.conn, func() { moves.Add(1) }) }, func() {})
+		require.NoError(t, err)
+	}
+	p.poller.reading.Lock()
+	p.poller.HandTo(pollers[0], p.conn, func() {})
+	p.poller.reading.Unlock()
+
+	sent := make([]byte, 200_000)
+	_, _ = rand.Read(sent)
+	_, err := p.far.Write(sent)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return bytes.Equal(sent, p.seen.bytes()) }, maxWait, time.Millisecond)
+	require.Greater(t, moves.Load(), int64(len(sent)/64))
+
+	require.NoError(t, p.rawFar.Close())
+	p.seen.awaitClosed(t)
+	for _, poller := range pollers {
+		require.Eventually(t, func() bool { return poller.Len() == 0 }, maxWait, time.Millisecond)
+		poller.Close()
 	}
 }
