@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/env"
-	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/gateway/gatewaytest"
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/gateway/reads"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/tuple"

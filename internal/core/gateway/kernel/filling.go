@@ -30,7 +30,7 @@ func (g *Gateway) NoteFilling(space uint64, signature tuple.Signature) {
 
 // FilledBag returns the bag of the request's pattern if that fills in rounds, or nil.
 func (r *Request) FilledBag() *FilledBag {
-	return r.Gateway.filled[bagKey{r.Space, string(r.Route.Signature)}]
+	return r.Gateway.filled[bagKey{r.Space, string(r.Signature)}]
 }
 
 func (g *Gateway) forgetFilledBags() {
