@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -9,7 +10,10 @@ import (
 // writeBytes is how much of a table is written at once. Pebble would make a system call for each block.
 const writeBytes = 256 << 10
 
-// bufferedFile gathers the writes of a table. Its buffer grows on demand, since most tables are small.
+// spareBuffers are those of closed tables. They grow on demand, since most tables are small.
+var spareBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// bufferedFile gathers the writes of a table.
 type bufferedFile struct {
 	vfs.File
 	pending []byte
@@ -17,6 +21,9 @@ type bufferedFile struct {
 }
 
 func (f *bufferedFile) Write(p []byte) (int, error) {
+	if f.pending == nil {
+		f.pending = *spareBuffers.Get().(*[]byte)
+	}
 	f.pending = append(f.pending, p...)
 	if len(f.pending) >= writeBytes {
 		f.flush()
@@ -62,7 +69,11 @@ func (f *bufferedFile) afterFlush(sync func() error) error {
 }
 
 func (f *bufferedFile) Close() error {
-	if f.flush(); f.err != nil {
+	f.flush()
+	if spare := f.pending; spare != nil && cap(spare) <= 2*writeBytes {
+		spareBuffers.Put(&spare)
+	}
+	if f.pending = nil; f.err != nil {
 		return f.err
 	}
 	return f.File.Close()
