@@ -46,6 +46,8 @@ type catalogCopy struct {
 	saved    uint64
 	saving   bool
 	nextSave time.Duration
+	// paidAt is when the saves so far will have been within their steady rate.
+	paidAt time.Duration
 	// mark is the cluster version that the folder is to be marked with, ahead of a raise.
 	mark uint32
 
@@ -287,6 +289,12 @@ func (c *Cluster) saveCopy() {
 	if c.copy.saving || current || c.awake < c.copy.nextSave {
 		return
 	}
+	// Each save makes two files and four syncs, which the log's own syncs wait behind. So a catalog that keeps changing is saved less often.
+	const steadyGap, burst = time.Second, 16
+	if onlyVersion := c.me.Marked >= c.copy.mark && c.me.Newcomer == c.isNewcomer(); onlyVersion && c.copy.paidAt > c.awake+burst*steadyGap {
+		return
+	}
+	c.copy.paidAt = max(c.copy.paidAt, c.awake) + steadyGap
 	c.copy.saving, c.copy.nextSave = true, c.awake+c.scaled(0, 5*time.Millisecond)
 	state, me := c.state, c.me
 	me.Remember(state)
