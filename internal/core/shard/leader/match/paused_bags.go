@@ -55,6 +55,7 @@ func (l *Leader) regroupClaims(space uint64) {
 		if g.Space != space {
 			continue
 		}
+		g.wakeSupplies()
 		if g.Paused != nil {
 			g.free.Restart()
 			g.present.Restart()
@@ -64,10 +65,11 @@ func (l *Leader) regroupClaims(space uint64) {
 		l.moveClaims(g)
 	}
 	for _, c := range l.urgencies.calls {
-		before := c.group
-		c.group = l.groupFor(c)
-		c.group.users++
-		l.leave(before)
+		if before := c.group; c.Space == space {
+			c.group = l.groupFor(c)
+			c.group.users++
+			l.leave(before)
+		}
 	}
 }
 

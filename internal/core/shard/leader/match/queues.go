@@ -59,6 +59,8 @@ func (c *Call) Withdraw() {
 	if c.place != nil {
 		c.unpark()
 		c.Answer(command.Outcome{Status: command.Cancelled})
+	} else if c.Kind == command.KindSupply && c.group != nil {
+		c.group.wakeSupplies()
 	}
 }
 
@@ -66,8 +68,12 @@ func (c *Call) Withdraw() {
 func (l *Leader) RefuseWaiters(space uint64) {
 	for place := l.waiters.all.Front(); place != nil; place = place.Next() {
 		g := place.Value.(*group)
+		if g.Space != space {
+			continue
+		}
+		g.wakeSupplies()
 		for _, queue := range [...]*list.List{&g.takers, &g.readers, &g.peekers} {
-			for g.Space == space && queue.Len() > 0 {
+			for queue.Len() > 0 {
 				c := queue.Front().Value.(*Call)
 				c.unpark()
 				c.Answer(command.SpaceDropped())

@@ -48,6 +48,8 @@ type group struct {
 	signature tuple.Signature
 	// census counts matches, for claims ahead. It is nil until there is one.
 	census *census
+	// sleepingSupplies are the Supply calls that wait for a new match.
+	sleepingSupplies []*Call
 	// undecided are the calls that have yet to learn that there is no match.
 	undecided []*Call
 	// needProgress are the watches of waits that have no match, and wait for a search of the claims.
@@ -293,6 +295,7 @@ func (l *Leader) announce(bag store.BagKey, from uint64, batch []byte) {
 func (g *group) tell(bag store.BagKey, from uint64, match []byte) {
 	g.free.Add(bag, from)
 	g.present.Add(bag, from)
+	g.wakeSupplies()
 	if s := g.firstTwos[bag.Priority()]; s != nil {
 		s.dryFor = nil
 	}
