@@ -293,6 +293,47 @@ func TestAShipmentIsWithdrawnAsSoonAsItsCallIsAnswered(t *testing.T) {
 	require.Equal(t, []command.Stage{command.Coming, command.Coming, command.Complete, command.Withdrawn}, r.far.stages)
 }
 
+func TestARepeatedAttemptKeepsItsShipmentGoing(t *testing.T) {
+	for _, firstLeaves := range []bool{false, true} {
+		r := newRig(t, 1)
+		r.do(r.request(someItems()))
+		r.far.down = true
+		move := withName("move", shipAll(r, false)).(*command.Ship)
+		move.Space, move.IfNone, move.Attempt = space, command.Once, 1
+		first := r.links.Call(0, copyOf(move), nil)
+		r.settle()
+		repeat := r.do(move)
+		if firstLeaves {
+			r.links.Withdraw(first, nil)
+		}
+		r.pass(2*env.TickInterval, env.TickInterval)
+		r.far.down = false
+		r.pass(10*env.TickInterval, env.TickInterval)
+		require.Equal(t, command.Done, repeat.Outcome.Status)
+		require.EqualValues(t, 20, repeat.Outcome.Count)
+		require.Equal(t, []command.Stage{command.Coming, command.Complete}, r.far.stages)
+		require.False(t, first.Waiting())
+	}
+}
+
+func TestAShipmentEndsOnceAllItsCopiesAreWithdrawn(t *testing.T) {
+	r := newRig(t, 1)
+	r.do(r.request(someItems()))
+	r.far.down = true
+	move := withName("move", shipAll(r, false)).(*command.Ship)
+	move.Space, move.IfNone, move.Attempt = space, command.Once, 1
+	copies := []*link.Call{r.links.Call(0, copyOf(move), nil), r.links.Call(0, copyOf(move), nil)}
+	r.settle()
+	for _, call := range copies {
+		r.links.Withdraw(call, nil)
+	}
+	r.pass(2*env.TickInterval, env.TickInterval)
+	r.far.down = false
+	r.pass(10*env.TickInterval, env.TickInterval)
+	require.Equal(t, []command.Stage{command.Coming, command.Withdrawn}, r.far.stages)
+	require.EqualValues(t, 20, r.countItems())
+}
+
 func countStage(stages []command.Stage, wanted command.Stage) int {
 	return len(slices.DeleteFunc(slices.Clone(stages), func(stage command.Stage) bool { return stage != wanted }))
 }

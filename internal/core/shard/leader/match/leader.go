@@ -86,7 +86,7 @@ type Rounds interface {
 func New(term *kernel.Term, host *Host, needs Needs) Leader {
 	return Leader{
 		Term: term, host: host, needs: needs, waiters: newWaiters(), reservations: newReservations(), paused: search.Paused{},
-		shipments: shipments{takes: map[uint64]*Call{}, abandoned: map[uint64]bool{}},
+		shipments: shipments{takes: map[uint64]*Call{}, abandoned: map[uint64]bool{}, repeats: repeats{firsts: map[attemptID]*Call{}}},
 	}
 }
 
@@ -104,6 +104,7 @@ func (l *Leader) EndApplying() {
 // Flush serves the waiters that this turn has woken.
 func (l *Leader) Flush() {
 	l.wakeExpectingIfStored()
+	l.serveDueRepeats()
 	l.serveAwake()
 	l.servePreSearches()
 }

@@ -32,6 +32,9 @@ type shipping struct {
 	hasTold bool
 	// held keeps its tuples, since others might belong on other shards. It may be nil.
 	held *Reservation
+	// firstOf is the attempt that it is the first copy of, if any, and repeats are the later ones.
+	firstOf attemptID
+	repeats []*Call
 }
 
 type shipments struct {
@@ -41,6 +44,7 @@ type shipments struct {
 	takes map[uint64]*Call
 	// abandoned has those whose Abandon is in the log.
 	abandoned map[uint64]bool
+	repeats
 }
 
 // mostDoublings bounds how far a shipment's patience with silent targets grows.
@@ -99,6 +103,7 @@ func (l *Leader) awaitsAnnouncements(c *Call, outcome *command.Outcome) bool {
 func (l *Leader) StopShipping(c *Call) {
 	if c.shipping != nil {
 		delete(l.shipments.takes, c.shipping.shipment)
+		l.releaseRepeats(c)
 	}
 }
 
@@ -124,18 +129,20 @@ func (l *Leader) followShipment(c *Call) (stopsWaiting bool) {
 	}
 	if isStalled && (!s.hasTold || stalled != s.toldOf) { // Its gateway then tries to carry the announcement.
 		c.Ticket.AnswerStalled(stalled)
+		l.releaseRepeats(c)
 	}
 	s.toldOf, s.hasTold = stalled, isStalled
 	if isDown && l.shipments.takes[s.shipment] != nil { // It must not keep takers waiting, nor the probes of the other targets.
 		s.outages++
 		l.StopShipping(c)
 	}
-	if c.Withdrawn || isFull || isDown {
+	isGivenUp := c.isGivenUp()
+	if isGivenUp || isFull || isDown {
 		l.release(s.held)
 		s.held = nil
 	}
 	switch {
-	case c.Withdrawn:
+	case isGivenUp:
 		c.Answer(command.Outcome{Status: command.Cancelled})
 	case isFull:
 		l.ProposeEnding(c, command.TargetFull)
@@ -175,7 +182,7 @@ func (l *Leader) tickShipments() {
 	announced, all := l.Machine.Moves.Shipments(), &l.shipments
 	maps.DeleteFunc(all.abandoned, func(shipment uint64, _ bool) bool { return !slices.Contains(announced, shipment) })
 	// A Take in the queue may be waiting for another shipment, which waits for it in turn.
-	maps.DeleteFunc(all.takes, func(_ uint64, c *Call) bool { return c.place != nil && c.filling == nil || c.Withdrawn })
+	maps.DeleteFunc(all.takes, func(_ uint64, c *Call) bool { return c.place != nil && c.filling == nil || c.isGivenUp() })
 	for _, shipment := range announced {
 		if all.takes[shipment] == nil && !all.abandoned[shipment] {
 			all.abandoned[shipment] = true

@@ -16,6 +16,9 @@ func (l *Leader) FindMatches(c *Call) {
 	if c.IfNone == command.Wait {
 		c.Ticket.Await(c)
 	}
+	if c.shipping != nil && c.IfNone == command.Once && l.awaitsFirstCopy(c) {
+		return
+	}
 	held := l.collect(c)
 	c.Token = 0
 	if held == nil {

@@ -3,7 +3,8 @@ package match
 import (
 	"math"
 	"slices"
-	"unique"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 )
@@ -65,9 +66,9 @@ func (l *Leader) AnswerTwins(decided *Call) {
 }
 
 // attemptID is the same for all copies of one attempt at a take. Every take looks it up, so it is small and hashes as plain memory.
+// Two names may have the same, which only delays one of the takes.
 type attemptID struct {
-	name unique.Handle[string]
-	// owner is a name's space, or a slot's client.
+	// A name has its space as the owner, its hash as seq, and a slot that no client has.
 	owner, seq    uint64
 	slot, attempt uint32
 }
@@ -75,7 +76,7 @@ type attemptID struct {
 func (c *Call) attemptID() attemptID {
 	r := c.Request()
 	if r.Name != "" {
-		return attemptID{name: unique.Make(r.Name), owner: r.Space, attempt: r.Attempt}
+		return attemptID{owner: r.Space, seq: xxhash.Sum64String(r.Name), slot: math.MaxUint32, attempt: r.Attempt}
 	}
 	return attemptID{owner: r.Client, seq: r.Seq, slot: r.Slot, attempt: r.Attempt}
 }
