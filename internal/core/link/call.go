@@ -27,6 +27,7 @@ type Call struct {
 	heldIn *heldCalls
 	heldAt int
 	round  uint64
+	madeAt time.Duration
 	// heldFor is how long it has been held back, less the present time while it is.
 	heldFor time.Duration
 	// stall is what it waits for, or nil.
@@ -83,7 +84,7 @@ func (l *Links) Call(shard uint32, c command.Command, handler Handler) *Call {
 // answered. c is the link's meanwhile. A nil handler ignores the answer.
 func (l *Links) CallFor(origin Origin, shard uint32, c command.Command, handler Handler) *Call {
 	s := l.stream(shard)
-	call := &Call{command: c, handler: handler, stream: s, index: len(s.calls), bytes: command.WriteBytes(c)}
+	call := &Call{command: c, handler: handler, stream: s, index: len(s.calls), madeAt: l.env.Now(), bytes: command.WriteBytes(c)}
 	if update, ok := c.(*command.Update); ok {
 		if call.updateBytes = update.Update.Size(); len(update.Update.Initial) > 0 {
 			call.bytes, call.updateBytes = call.updateBytes, 0

@@ -37,6 +37,7 @@ type callers struct {
 	windows     []*window
 	nodeWindows map[topology.NodeID]*window
 	heldCalls   int
+	usualDelay  usualDelay
 	// backlog leaves out stuck streams, whose bytes are in stuckBytes.
 	backlog                  atomic.Int64
 	stuckBytes, stuckStreams int
@@ -230,6 +231,7 @@ func (l *Links) sendCalls(s *stream) {
 
 // Tick pings the streams that have calls, and looks for the leaders of silent ones.
 func (l *Links) Tick() {
+	l.usualDelay.fade()
 	for _, w := range l.windows {
 		w.tick(l.env.Now())
 	}
@@ -322,6 +324,9 @@ func (l *Links) receiveAnswers(from topology.NodeID, h *header, items []byte) {
 		case isNotice && call.check != nil:
 			l.hearVersions(call, l.answer.Versions)
 		default:
+			if isNotice && !call.isHeard && !call.repeated {
+				l.usualDelay.observe(l.env.Now() - call.madeAt)
+			}
 			if call.isHeard = true; !isNotice {
 				l.forget(call)
 				s.trials = routeTrials{}

@@ -402,6 +402,8 @@ const (
 	LacksParked Lack = 1 << iota
 	// LacksOtherNumbers says that no waiting or delayed tuple differs from the pattern only by int against float.
 	LacksOtherNumbers
+	// LacksLinks says that no worker has named an earlier stage. Only gateways are told so.
+	LacksLinks
 )
 
 // Reply is a frame from a node. It is final unless it has Offer or Move.

@@ -44,6 +44,8 @@ type FanOut struct {
 	width int
 	// room is how many more may be under way at once.
 	room int
+	// hasHeadStart is set while one shard is asked alone.
+	hasHeadStart bool
 }
 
 // FanOutPattern calls ask with each index below count, unless the fan-out is stopped first. Each call carries a pattern of this size.
@@ -71,14 +73,30 @@ func (g *Gateway) FanOutWide(patternBytes, count int, ask func(index int)) *FanO
 	return f
 }
 
-// FanOutFrom is FanOutPattern for a search that will probably end at the index first. It asks
-// that shard alone, and widens with each answer.
-func (g *Gateway) FanOutFrom(first, patternBytes, count int, ask func(index int)) *FanOut {
-	f := &FanOut{gateway: g, ask: ask, count: count, left: count, next: first, width: WidthFor(patternBytes), room: count}
-	f.spare = g.Widest(patternBytes, count) - 1
+// FanOutFrom is FanOutPattern for a search that will probably end at the index first. It asks that shard
+// alone, until it has answered or is late.
+func (g *Gateway) FanOutFrom(first int, shards []uint32, patternBytes int, ask func(index int)) *FanOut {
+	count, began := len(shards), g.Env.Now()
+	f := &FanOut{gateway: g, ask: ask, count: count, left: count, next: first, width: WidthFor(patternBytes), room: count, hasHeadStart: true}
+	f.spare = g.Widest(patternBytes, count) - f.width
 	f.askNext()
-	g.Later(FanTimeout, f.widen)
+	var look func()
+	look = func() {
+		switch {
+		case !f.hasHeadStart || f.left == 0:
+		case g.Links.IsLate(shards[first], began, FanTimeout):
+			f.endHeadStart()
+		default:
+			g.Later(0, look)
+		}
+	}
+	g.Later(FanTimeout, look)
 	return f
+}
+
+func (f *FanOut) endHeadStart() {
+	f.hasHeadStart = false
+	f.widen()
 }
 
 func (f *FanOut) widen() {
@@ -92,6 +110,10 @@ func (f *FanOut) widen() {
 
 // Advance is for when a shard has answered.
 func (f *FanOut) Advance() {
+	if f.hasHeadStart {
+		f.endHeadStart()
+		return
+	}
 	more := 0
 	if fanned := &f.gateway.fanned; fanned.Used < fanned.Limit {
 		more = min(f.spare, FanGrowth)

@@ -21,6 +21,9 @@ const workMemory = time.Second
 // silentHomeEvery is how often a probe looks whether the home of a wide bag has fallen silent.
 const silentHomeEvery = 500 * time.Millisecond
 
+// lacksAll is what a shard that need not be asked lacks.
+const lacksAll = wire.LacksParked | wire.LacksOtherNumbers | wire.LacksLinks
+
 // Room has the probes of one gateway.
 type Room struct {
 	*kernel.Gateway
@@ -60,11 +63,14 @@ const (
 	ForWork
 )
 
+// leavesMatch reports whether the next probe is likely to find what this one has found.
+func (m Mode) leavesMatch() bool { return m == Once || m == ForWork }
+
 // probeQueue is the probes of one query. At most one starts in a tick while another runs.
 type probeQueue struct {
 	running int
 	next    *sharedProbe
-	// workAt is the index of the shard on which a probe for work last found some, if foundWork is set.
+	// workAt is the index of the shard on which the last probe found a match or work, if foundWork is set.
 	workAt    int
 	foundWork bool
 	// started counts the probes.
@@ -316,7 +322,7 @@ func (p *sharedProbe) startRounds() {
 		}
 	}
 	if p.key.mode == ForWork {
-		p.lacks = slices.Repeat([]wire.Lack{wire.LacksParked | wire.LacksOtherNumbers}, len(shards))
+		p.lacks = slices.Repeat([]wire.Lack{lacksAll}, len(shards))
 	}
 	p.unchecked, p.none, p.stageAt = 0, nil, stages
 	p.rounds.Start()
@@ -365,7 +371,7 @@ func (p *sharedProbe) stopRounds() {
 	p.aside.Leave()
 }
 
-// pace begins with the shard that last had work, since a wait asks again and again while there is some.
+// pace begins with the shard that last had a match, since a wait asks again and again while there is work, and so does a reader that polls.
 // A wait that knows of none may be over, and that has to be found out within the time-out of one request.
 func (p *sharedProbe) pace(round probe.Round, ask func(index int)) probe.Pacer {
 	switch g, patternBytes, count := p.room, len(p.key.Pattern), len(p.rounds.Shards); {
@@ -373,7 +379,7 @@ func (p *sharedProbe) pace(round probe.Round, ask func(index int)) probe.Pacer {
 		p.queue.foundWork = false
 		return g.FanOutWide(0, count, ask)
 	case p.queue.foundWork:
-		return g.FanOutFrom(p.queue.workAt%count, patternBytes, count, ask)
+		return g.FanOutFrom(p.queue.workAt%count, p.rounds.Shards, patternBytes, ask)
 	case p.key.mode == ForWork:
 		return g.FanOutWide(patternBytes, count, ask)
 	default:
@@ -410,7 +416,7 @@ func (p *sharedProbe) checkSpans(stages []*stage, home uint32, epoch uint64) {
 }
 
 func (p *sharedProbe) answered(index int, a *command.Answer) {
-	p.queue.workAt, p.queue.foundWork = index, p.key.mode == ForWork && a.Outcome.Status == command.Done
+	p.queue.workAt, p.queue.foundWork = index, p.key.mode.leavesMatch() && a.Outcome.Status == command.Done
 	if p.queue.foundWork {
 		p.found = *p.stageAt[index]
 	}
@@ -426,7 +432,7 @@ func (p *sharedProbe) answered(index int, a *command.Answer) {
 
 // lackOfAll is what no shard has, once a probe for work has found none.
 func (p *sharedProbe) lackOfAll() wire.Lack {
-	all := wire.LacksParked | wire.LacksOtherNumbers
+	all := lacksAll
 	for _, lack := range p.lacks {
 		all &= lack
 	}

@@ -23,7 +23,7 @@ import (
 // one ask waiting however many takers there are, which is why one out wakes one.
 
 const (
-	// An ask that is unanswered after AskTimeout no longer stands for a taker, so that
+	// An ask that is late by the measure of AskTimeout no longer stands for a taker, so that
 	// a shard that is down holds nobody up.
 	AskTimeout = 100 * time.Millisecond
 	// A pool keeps what it knows of the shards between one taker and the next. The more shards
@@ -367,7 +367,7 @@ func (p *reservationPool) tick() {
 	p.ticking = false
 	now := p.room.Env.Now()
 	for place := p.asks.Front(); place != nil && p.fresh > 0; place = place.Next() {
-		if a := place.Value.(*ask); a.fresh && now-a.sentAt >= AskTimeout {
+		if a := place.Value.(*ask); a.fresh && p.room.Links.IsLate(a.source.shard, a.sentAt, AskTimeout) {
 			p.age(a)
 			a.source.window = 1
 			p.unexplored.misses++
