@@ -81,6 +81,28 @@ func TestAStageThatIsLinkedAfterAProbeJoinsTheNext(t *testing.T) {
 	require.True(t, isProbed)
 }
 
+func TestAVerdictReadsLinksAgainUnlessAllShardsHaveSaidThatThereAreNone(t *testing.T) {
+	for _, oneHasLinks := range []bool{false, true} {
+		hasRechecked, readsAgain := false, false
+		_, verdict := judgeQuietShards(t, wire.Version6, encode(tuple.String), wire.Judging{HasClaimed: true}, func(_ *quietShards, call *leaderCall) bool {
+			switch call.command.(type) {
+			case *command.AskStage:
+				readsAgain = readsAgain || hasRechecked
+			case *command.Recheck:
+				lacks := wire.LacksParked | wire.LacksOtherNumbers | wire.LacksLinks
+				if hasRechecked = true; oneHasLinks && call.shard == 3 {
+					lacks &^= wire.LacksLinks
+				}
+				call.answer(command.Answer{Outcome: command.Outcome{Status: command.None}, Lacks: uint8(lacks)})
+				return true
+			}
+			return false
+		})
+		require.Equal(t, wire.CampaignDone, verdict.Ending)
+		require.Equal(t, oneHasLinks, readsAgain)
+	}
+}
+
 func TestParkedJobsThatAreRequeuedAfterAProbeGetAnother(t *testing.T) {
 	q, verdict := judgeQuietShards(t, wire.Version6, encode("job"), wire.Judging{HasClaimed: true}, func(q *quietShards, call *leaderCall) bool {
 		_, isCount := call.command.(*command.Count)

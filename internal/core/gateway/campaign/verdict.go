@@ -215,7 +215,9 @@ func (o *verdict) examine() {
 	var left []byte
 	all := newJoin(func() { o.judge(left) })
 	for _, s := range o.stages {
-		o.readMarksOf(s, all)
+		if !s.hadBegun || o.seat.Lack()&wire.LacksLinks == 0 { // Otherwise round two, which followed the instant, has read all that matters.
+			o.readMarksOf(s, all)
+		}
 		if s.parked = 0; o.lack()&wire.LacksParked == 0 {
 			all.add()
 			o.askEach(s.Span, &command.Count{Query: o.queryOf(s)}, func(a *command.Answer) { o.hearCount(s, a) }, all.end)

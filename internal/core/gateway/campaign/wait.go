@@ -121,8 +121,9 @@ func (o *wait) Start() {
 
 // lack is what the client need not look for. Tuples with other kinds of numbers may be on any shard.
 func (o *wait) lack() wire.Lack {
+	lack := o.seat.Lack() &^ wire.LacksLinks
 	if o.Span.Len() < int(o.Placement.Shards) {
-		return o.seat.Lack() &^ wire.LacksOtherNumbers
+		return lack &^ wire.LacksOtherNumbers
 	}
-	return o.seat.Lack()
+	return lack
 }

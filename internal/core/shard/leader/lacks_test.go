@@ -46,7 +46,7 @@ func TestAShardSaysWhatAWaitsClientNeedNotCount(t *testing.T) {
 			c.prepare(r)
 			lack := func() wire.Lack {
 				token := r.do(&command.Watch{Query: queryOf(pattern), InProgress: true}).Token
-				return wire.Lack(r.do(&command.Recheck{Space: space, Token: token}).Lacks)
+				return wire.Lack(r.do(&command.Recheck{Space: space, Token: token}).Lacks) &^ wire.LacksLinks
 			}
 			require.Equal(t, c.want, lack())
 			r.checkpoint()
@@ -54,4 +54,17 @@ func TestAShardSaysWhatAWaitsClientNeedNotCount(t *testing.T) {
 			require.Zero(t, lack()&^c.want, "the bags are on disk")
 		})
 	}
+}
+
+func TestAShardSaysThatAStageHasNoLinksOnlyUntilOneIsNoted(t *testing.T) {
+	r := newRig(t, 1)
+	r.reach(wire.LatestVersion)
+	stage := queryOf(encode("job", tuple.Int))
+	token := r.do(&command.Watch{Query: stage, InProgress: true}).Token
+	lack := func() wire.Lack {
+		return wire.Lack(r.do(&command.Recheck{Space: space, Token: token}).Lacks) & wire.LacksLinks
+	}
+	require.NotZero(t, lack())
+	r.do(&command.NoteStage{Query: stage, After: [][]byte{encode("earlier")}})
+	require.Zero(t, lack())
 }

@@ -11,7 +11,7 @@ import (
 
 // After a wait has ended, its client looks for parked jobs, and for jobs that have a float where the pattern has an int
 // or the reverse. That costs up to a dozen counts on every shard. Most shards have no bag that could hold such a job,
-// so they say that in their last answer to the wait, and are not asked.
+// so they say that in their last answer to the wait, and are not asked. The same goes for the links to earlier stages.
 
 // glancedBags bounds the bags of an area that a shard looks at for that.
 const glancedBags = 8
@@ -20,6 +20,9 @@ const glancedBags = 8
 func (l *Leader) lackOf(space uint64, p *tuple.Pattern) (lack wire.Lack) {
 	if l.lacksBags(space, wire.Parked, p, func(tuple.Signature) bool { return true }) {
 		lack |= wire.LacksParked
+	}
+	if len(l.Machine.Stages().Earlier(space, p)) == 0 {
+		lack |= wire.LacksLinks
 	}
 	fields := slices.Clone(p.Fields)
 	for i, field := range fields {
