@@ -73,6 +73,11 @@ func (ps *Places) Resize(p *Place, bytes int) {
 // hasRoomFor needs no more than half of the limit, which may have shrunk since the place was sized.
 func (ps *Places) hasRoomFor(p *Place) bool { return ps.Used+min(p.bytes, ps.Limit/2) <= ps.Limit }
 
+// AdmitsAtOnce reports whether a tenant of this size would not have to queue.
+func (ps *Places) AdmitsAtOnce(bytes int) bool {
+	return ps.queuedBytes == 0 && ps.Used+bytes <= ps.Limit
+}
+
 // IsQueueFull reports whether new patterns should be refused.
 func (ps *Places) IsQueueFull() bool { return ps.queuedBytes >= ps.queueLimit }
 

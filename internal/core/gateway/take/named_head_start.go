@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/gateway/kernel"
+	"github.com/shardline/shardline/internal/core/gateway/memory"
 	"github.com/shardline/shardline/internal/core/gateway/probes"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/threshold"
@@ -20,10 +21,13 @@ var fewShards = threshold.Of(8, 1)
 // missed, they had no effect, and so any instant of this request will do.
 func (t *openTake) probeEarly() {
 	g := t.room
-	if t.Name == "" || !t.IsProbe() || t.Cancel || t.OrWaiting || t.Unwelcome != nil || t.hasProbedEarly || g.Places.Used > g.Places.Limit/4*3 {
+	if t.Name == "" || !t.IsProbe() || t.Cancel || t.OrWaiting || t.Unwelcome != nil || t.hasProbedEarly {
 		return
 	}
 	scope := probes.ScopeOf(&t.Request)
+	if !g.Places.AdmitsAtOnce(memory.FannedBytes(t.KnownSpan().Len(), len(t.Pattern))) { // It will share its pool's turn instead.
+		return
+	}
 	if p := g.pools[t.QueryKey()]; t.KnownSpan().Len() <= fewShards || p != nil && (p.expectsMatch() || len(p.stocked)+len(p.collection.near) > 0) {
 		return
 	}
