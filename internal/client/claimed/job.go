@@ -76,21 +76,29 @@ func (t *Terms) Decode(reply *wire.Reply) (claims []Job, err error) {
 	if len(reply.Claims) == 0 {
 		return nil, errcode.New(errcode.Invalid, "the node answered a claim without one")
 	}
-	claims = make([]Job, len(reply.Claims))
+	claims, _, err = t.DecodeRenewal(reply, 0)
+	return claims, err
+}
+
+// DecodeRenewal returns the claims of a reply, if it has any, and blank jobs with the new reads of so many that it has renewed.
+func (t *Terms) DecodeRenewal(reply *wire.Reply, renewed int) (claims, reads []Job, err error) {
+	claims = make([]Job, len(reply.Claims)+renewed)
+	for i := range claims {
+		claims[i].Waited = time.Duration(reply.WaitedMillis) * time.Millisecond
+	}
 	batch, notes := reply.Tuples, Notes(reply.Notes)
 	for i, id := range reply.Claims {
 		note := notes.Next(i)
-		claims[i] = Job{Failures: int(note.Failures), Priority: int(reply.Priority), ID: id, Terms: t, Losses: int(note.Losses)}
+		claims[i] = Job{Failures: int(note.Failures), Priority: int(reply.Priority), ID: id, Terms: t, Losses: int(note.Losses), Waited: claims[i].Waited}
 		claims[i].Streak, claims[i].PassedOver, claims[i].Saved = note.Streak, note.PassedOver, note.Saved
 		claims[i].IsSecondCopy = note.IsSecondCopy
-		claims[i].Waited = time.Duration(reply.WaitedMillis) * time.Millisecond
 		before := len(batch)
 		if claims[i].Tuple, batch, err = tuple.Decode(batch); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		claims[i].Size = before - len(batch)
 	}
-	return claims, t.Reads.decode(reply.Reads, claims, &t.Session.Kept)
+	return claims[:len(reply.Claims)], claims[len(reply.Claims):], t.Reads.decode(reply.Reads, claims, &t.Session.Kept)
 }
 
 // Notes walks a reply's notes beside its tuples.

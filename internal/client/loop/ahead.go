@@ -46,6 +46,8 @@ type pipeline struct {
 	// left is the shard from which a hint has led the loop, if hasLeft is set.
 	left    uint32
 	hasLeft bool
+	// stockNumber names the loop in renewals and recalls.
+	stockNumber uint32
 	// asking is the request whose jobs the planner expects.
 	asking *settlement
 	// queued counts the unstarted jobs that have left the stock for a slot's queue.
@@ -69,7 +71,7 @@ type pipeline struct {
 
 func newPipeline(l *loop, limit int) *pipeline {
 	p := &pipeline{loop: l, due: supply.Never}
-	p.planner = supply.New(p, supply.Config{Slots: l.Slots, Limit: limit, StartLimit: l.startLimit})
+	p.planner = supply.New(p, supply.Config{Slots: l.Slots, Limit: limit, StartLimit: l.startLimit, MayRenew: l.Lease.MaxAgeMillis == 0})
 	if l.Batches.Size > 0 || l.Slots == 1 {
 		p.planner.SkipBoot()
 	}

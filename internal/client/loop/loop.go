@@ -2,7 +2,7 @@
 // their effects only as the protocol does, so it needs a session and a handler, and nothing of the library.
 //
 // This file and chain.go have the slots that claim and run jobs, which endings.go ends. Working ahead is in ahead.go,
-// settle.go, queue.go and visibility.go, batches in batch.go, and the wait for a late signal in grace.go.
+// settle.go, renewal.go, queue.go and visibility.go, batches in batch.go, and the wait for a late signal in grace.go.
 // order.go says when a slot waits for its results, and lost.go stops a run that has lost its claim.
 // The policy is in failures.go, suspects.go and done.go. Decisions that need
 // neither a clock nor a connection are in packages supply, depth, losses, order and health, where the simulation can drive them.
@@ -207,6 +207,9 @@ func (l *loop) run(ctx context.Context) error {
 	defer l.crew.leave(atOnce)
 	if l.ahead != nil {
 		defer l.ahead.stopTimer()
+		var stopRecalls func()
+		l.ahead.stockNumber, stopRecalls = l.space.Session.WatchRecalls(func() { l.ahead.update(l.ahead.planner.Recall) })
+		defer stopRecalls()
 		defer l.space.pipelines.add(l.ahead)()
 		context.AfterFunc(l.claiming, func() { l.ahead.update(l.ahead.dismiss) })
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/client/depth"
 	"github.com/shardline/shardline/internal/client/supply"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -32,8 +33,10 @@ type settlement struct {
 	endings []ending
 	ask     supply.Ask
 	// terms are those of the jobs that it asks for.
-	terms  *claimed.Terms
-	sentAt time.Duration
+	terms *claimed.Terms
+	// renewed are the unstarted jobs that it renews.
+	renewed []*claimed.Job
+	sentAt  time.Duration
 	// returns is set if it hands unstarted jobs back, and isOverdue once the loop no longer expects its jobs.
 	returns, isOverdue, isRepeated bool
 	// isJoined says how it was last sent, and isApart that it may not be joined again; see joined.go.
@@ -102,10 +105,13 @@ func keep(memory *[]byte, part []byte) []byte {
 // request returns what s sends. A lone slot's one finish goes as such, unless it asks ahead, since that costs its node less.
 func (s *settlement) request(slots int) wire.Request {
 	request := wire.Request{Op: wire.OpSettle}
-	if s.ask.Jobs > 0 {
+	if !s.ask.IsEmpty() {
 		request = s.terms.Request(wire.OpSettle)
 	}
-	request.Space, request.Tuples, request.Updates, request.Linger = s.space, s.tuples, s.updates, s.ask.MayLinger
+	request.Space, request.Tuples, request.Updates, request.Linger = s.space, s.tuples, s.updates, s.ask.Linger > 0
+	if s.ask.Linger > depth.LeastNodeLinger {
+		request.LingerMillis = uint32(s.ask.Linger.Milliseconds())
+	}
 	if slots == 1 && s.isLoneFinish() {
 		request.Op, request.Claim = wire.OpFinish, &s.endings[0].claim.ID
 		return request
@@ -168,7 +174,7 @@ func (p *pipeline) Return(job *claimed.Job) {
 }
 
 func (p *pipeline) Send(ask supply.Ask) {
-	if ask.Jobs > 0 {
+	if !ask.IsEmpty() {
 		if s := p.openOn(p.terms.Space, p.shard); s != nil {
 			s.ask = ask
 		} else {
@@ -176,7 +182,7 @@ func (p *pipeline) Send(ask supply.Ask) {
 		}
 	}
 	for _, s := range p.open {
-		s.ask.MayLinger = ask.MayLinger
+		s.ask.Linger = ask.Linger
 		p.send(s)
 	}
 	p.open = p.open[:0]
@@ -190,8 +196,8 @@ func (p *pipeline) Ask(ask supply.Ask) {
 
 // send leaves the request to another goroutine if there are several slots. Encoding it would double the stack of each in turn.
 func (p *pipeline) send(s *settlement) {
-	if s.ask.Jobs > 0 {
-		s.terms, p.asking = p.terms, s
+	if s.terms = p.terms; s.ask.Jobs > 0 {
+		p.asking = s
 	}
 	if s.sentAt = clock(); p.loop.Slots == 1 {
 		p.queue(s)
@@ -213,6 +219,9 @@ func (p *pipeline) sendOutgoing() {
 func (p *pipeline) queue(s *settlement) {
 	p.unflushed = true
 	request := s.request(p.loop.Slots)
+	if s.ask.Renews {
+		p.addRenewal(s, &request)
+	}
 	s.isJoined = !s.isApart && s.join(&request)
 	p.loop.space.Session.Queue(p.loop.ending, &request, func(reply wire.Reply, err error) { p.settle(s, &reply, err) })
 }
@@ -229,10 +238,13 @@ func (p *pipeline) GiveUp() {
 // whatever may block to another goroutine.
 func (p *pipeline) settle(s *settlement, reply *wire.Reply, err error) {
 	l := p.loop
-	var claims []claimed.Job
-	if len(reply.Claims) > 0 {
+	var claims, rereads []claimed.Job
+	if !reply.Renewed {
+		s.renewed = nil
+	}
+	if len(reply.Claims)+len(s.renewed) > 0 {
 		var malformed error
-		claims, malformed = s.terms.Decode(reply)
+		claims, rereads, malformed = s.terms.DecodeRenewal(reply, len(s.renewed))
 		l.stopOn(malformed)
 	}
 	refusals, refused := reply.Refusals, err != nil || len(reply.Refusals) > 0
@@ -245,7 +257,7 @@ func (p *pipeline) settle(s *settlement, reply *wire.Reply, err error) {
 	isRepeated := errcode.Is(err, errcode.Overloaded) && len(s.endings) > 1 || s.isJoined && s.isApart
 	var isForgotten bool
 	p.update(func(now time.Duration) {
-		p.hear(s, reply, claims, refused, now)
+		p.hear(s, reply, claims, rereads, refused, now)
 		switch isForgotten = s.isOverdue && len(s.endings) == 0; {
 		case isForgotten || isRepeated:
 		case refused:
@@ -291,14 +303,16 @@ func (p *pipeline) repeat(s *settlement, heldUp error) {
 }
 
 // hear gives the planner a reply and its jobs.
-func (p *pipeline) hear(s *settlement, reply *wire.Reply, claims []claimed.Job, refused bool, now time.Duration) {
+func (p *pipeline) hear(s *settlement, reply *wire.Reply, claims, rereads []claimed.Job, refused bool, now time.Duration) {
 	l := p.loop
-	heard := supply.Reply{Ask: s.ask, Granted: len(claims), IsDiverted: reply.Hint != nil && len(s.endings) > 0}
+	heard := supply.Reply{Ask: s.ask, Granted: len(claims), IsRenewed: reply.Renewed, IsDiverted: reply.Hint != nil && len(s.endings) > 0}
 	heard.LeadsBack = reply.Hint != nil && p.hasLeft && reply.Hint.Shard == p.left
 	if !refused {
 		heard.Took = now - s.sentAt
 	}
-	p.planner.Replied(heard, now)
+	if p.planner.Replied(heard, now); reply.Renewed {
+		p.renew(s, rereads, now)
+	}
 	if reply.Hint != nil && !s.isOverdue && p.planner.Follows(heard, now) {
 		p.left, p.hasLeft, p.shard = p.shard, !heard.LeadsBack, reply.Hint.Shard
 	}

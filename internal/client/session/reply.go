@@ -68,6 +68,8 @@ func (s *Session) receive(reply *wire.Reply) {
 		switch {
 		case len(reply.Lost) > 0:
 			s.hearOfLosses(reply.Lost)
+		case reply.Recall != 0:
+			s.afterReply = s.recalls.callbacks[reply.Recall]
 		case reply.Slot == listSlot:
 			s.hearOfList(reply)
 		case reply.Slot == roundTripSlot:

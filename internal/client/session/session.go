@@ -89,6 +89,7 @@ type Session struct {
 	spaces        map[string]uint64
 	throttles     map[takeKind]*throttle
 	hint          hint
+	recalls       recalls
 	wide          wideBags
 	stamps        stamps
 	slack         slack

@@ -113,7 +113,7 @@ func (m *machine) Send(ask supply.Ask) {
 
 func (m *machine) Ask(ask supply.Ask) {
 	m.requests++
-	if m.sending++; !ask.MayLinger {
+	if m.sending++; ask.Linger == 0 {
 		m.hurried++
 	}
 	granted := min(ask.Jobs, m.free)

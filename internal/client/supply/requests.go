@@ -20,10 +20,15 @@ const (
 type Ask struct {
 	// Jobs is how many it is for, of which Needed are for idle slots.
 	Jobs, Needed int
-	// MayLinger is set if the node may keep the request for a moment, to run it with others.
-	MayLinger bool
-	number    uint64
+	// Renews is set if it also renews the stock. It may then be for no jobs.
+	Renews bool
+	// Linger is how long the node may keep the request, to run it with others.
+	Linger          time.Duration
+	number, recalls uint64
 }
+
+// IsEmpty reports whether it asks for nothing.
+func (a Ask) IsEmpty() bool { return a.Jobs == 0 && !a.Renews }
 
 // IsAhead reports whether the cluster should grant jobs only while it has plenty.
 func (a Ask) IsAhead() bool { return a.Jobs > a.Needed }
@@ -72,7 +77,7 @@ func (r *requests) HasOverdue() bool { return r.overdue > 0 }
 func (p *Planner[J]) request(c *Conditions, now time.Duration) time.Duration {
 	amounts := p.gauge.Amounts()
 	ask := p.wanted(c, amounts.Depth, now)
-	isDue := p.gathered > 0 && now >= p.sendTime(c, amounts)
+	isDue := p.gathered > 0 && now >= p.sendTime(c, amounts) || now >= p.renewalTime()
 	switch {
 	case ask.Needed > 0 && !p.asksFor(c, ask):
 		if p.claim(ask.Needed); isDue {
@@ -200,18 +205,20 @@ func (p *Planner[J]) send(ask Ask, now time.Duration) {
 }
 
 func (p *Planner[J]) askApart(ask Ask, now time.Duration) {
-	if ask.Jobs > 0 {
+	if ask.Jobs > 0 || now >= p.renewalTime() {
 		p.loop.Ask(p.expect(ask, now))
 	}
 }
 
 func (p *Planner[J]) expect(ask Ask, now time.Duration) Ask {
+	ask = p.withRenewal(ask, now)
+	if !p.isUrgent && (ask.Jobs > 0 || !p.hasReturns) {
+		ask.Linger = p.gauge.NodeLinger(ask.Needed > 0, ask.IsAhead() || len(p.stock) > 0)
+	}
 	if ask.Jobs > 0 {
 		p.asks++
-		ask.number, ask.MayLinger = p.asks, !p.isUrgent && p.gauge.MayLingerAtNode(ask.Needed > 0)
+		ask.number = p.asks
 		p.ask, p.askedAt, p.mustAskAgain = ask, now, false
-	} else {
-		ask.MayLinger = !p.isUrgent && !p.hasReturns && p.gauge.MayLingerAtNode(false)
 	}
 	return ask
 }
@@ -238,6 +245,8 @@ type Reply struct {
 	Granted int
 	// IsDiverted is set if the node may not have looked for jobs, because it wants the loop on another shard.
 	IsDiverted bool
+	// IsRenewed is set if the node has renewed the stock. [Planner.Renew] must then follow.
+	IsRenewed bool
 	// LeadsBack is set if its hint names the shard that the loop has left last.
 	LeadsBack bool
 	// Took is 0 if the request, or one of its endings, was refused.
@@ -256,7 +265,7 @@ func (p *Planner[J]) Follows(r Reply, now time.Duration) bool {
 
 // Replied notes a reply.
 func (p *Planner[J]) Replied(r Reply, now time.Duration) {
-	if r.Granted > 0 {
+	if p.hearRenewal(r); r.Granted > 0 {
 		p.repliedAt = now
 	}
 	switch ask := r.Ask; {

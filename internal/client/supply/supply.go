@@ -5,7 +5,8 @@
 // gathered. So the slower the replies are, the more each request carries. Only when that brings too few jobs does the loop
 // make a claim that blocks, for all its idle slots together.
 //
-// This file has the stock of unstarted jobs, and requests.go decides the requests. Package depth gives the amounts and times.
+// This file has the stock of unstarted jobs, which renewal.go keeps fresh, and requests.go decides the requests.
+// Package depth gives the amounts and times.
 package supply
 
 import (
@@ -31,7 +32,7 @@ type Loop[J any] interface {
 	Start(job J)
 	// Return adds an unstarted job to the gathered endings.
 	Return(job J)
-	// Send sends the gathered endings, and an ask with them unless it is for no jobs.
+	// Send sends the gathered endings, and an ask with them unless it is empty.
 	Send(ask Ask)
 	// Ask sends an ask by itself.
 	Ask(ask Ask)
@@ -63,6 +64,8 @@ type Config struct {
 	Slots, Limit int
 	// StartLimit is how long after its arrival a job in stock may still start.
 	StartLimit time.Duration
+	// MayRenew lets the loop keep its stock for longer than that, while the cluster renews it.
+	MayRenew bool
 }
 
 // Planner is told a loop's events, and [Planner.Advance] acts on them. Times are measured from any fixed start.
@@ -71,6 +74,7 @@ type Planner[J any] struct {
 	loop  Loop[J]
 	gauge depth.Gauge
 	requests
+	renewal
 
 	// stock is the unstarted jobs, oldest first, and idle counts the slots that wait for one.
 	stock []stocked[J]
@@ -91,7 +95,7 @@ type stocked[J any] struct {
 
 // New returns the planner of a loop.
 func New[J any](loop Loop[J], config Config) *Planner[J] {
-	return &Planner[J]{Config: config, loop: loop, gauge: depth.New(config.Slots, config.Limit), bootEnd: Never, swappedAt: Never}
+	return &Planner[J]{Config: config, loop: loop, gauge: depth.New(config.Slots, config.Limit, config.StartLimit), bootEnd: Never, swappedAt: Never}
 }
 
 // Stock is how many unstarted jobs there are.
@@ -189,6 +193,9 @@ func (p *Planner[J]) Advance(now time.Duration) (due time.Duration) {
 	}
 	c := p.loop.Conditions()
 	p.watchAsk(now)
+	if p.isHalted(&c, now) {
+		p.gauge.SetRenewed(false)
+	}
 	if len(p.stock) > 0 && p.isUnfit(&c, now) {
 		p.returnUntil(Never, now)
 	}
@@ -196,7 +203,7 @@ func (p *Planner[J]) Advance(now time.Duration) (due time.Duration) {
 		p.loop.Start(p.Take(now))
 	}
 	due = p.watchStock(now)
-	return min(due, p.request(&c, now), p.watchAsk(now))
+	return min(due, p.request(&c, now), p.watchAsk(now), p.renewalTime())
 }
 
 // isUnfit reports whether the stock must go back. Only jobs that came too late can take it past its limit.

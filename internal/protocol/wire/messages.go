@@ -183,6 +183,10 @@ type Request struct {
 	Linger bool `msg:"linger,omitempty"`
 	// LingerMillis, beside Linger, lets it keep the request for that long instead. Nodes before release 0.6 ignore it.
 	LingerMillis uint32 `msg:"linger_ms,omitempty"`
+	// Stock asks an OpSettle with a Pattern to renew a loop's unstarted jobs on its Shard, and numbers that loop on its connection.
+	// A Max of 0 then claims no job. Rereads are the patterns of those jobs' Reads, job by job. See Reply.Renewed.
+	Stock   uint32    `msg:"stock,omitempty"`
+	Rereads Templates `msg:"rereads,omitempty,omitzero"`
 	// Shard holds all the claims of an OpSettle, and Groups say how they end.
 	Shard  uint32  `msg:"shard,omitempty"`
 	Groups []Group `msg:"groups,omitempty,limit=1024"`
@@ -466,6 +470,9 @@ type Reply struct {
 	Reads []byte `msg:"reads,omitempty,zerocopy"`
 	// Digest may come in place of the Tuples of an OpRd or OpRdp that has Digests.
 	Digest []byte `msg:"digest,omitempty,zerocopy"`
+	// Renewed promises a Recall of the request's Stock, if that is wanted within two seconds. Reads then answers its Rereads
+	// too, after those of the new claims. Only a cluster of version 6 renews.
+	Renewed bool `msg:"renewed,omitempty"`
 	// Refusals are the groups of an OpSettle that changed nothing, and ParkedGroups the
 	// indexes of those whose failure parked a job.
 	Refusals     []Refusal `msg:"refusals,omitempty"`
@@ -499,6 +506,8 @@ type Reply struct {
 	// Lost comes unasked, with Seq 0. The connection no longer holds these claims, and no request of its own has ended them.
 	// It may overtake the reply that brings them.
 	Lost []ClaimID `msg:"lost,omitempty"`
+	// Recall comes unasked, with Seq 0. The loop with this Request.Stock should return its unstarted jobs. It may overtake the reply that promised it.
+	Recall uint32 `msg:"recall,omitempty"`
 }
 
 // ListedClaims is the most claims in a ping. The libraries put no more in a Hello.

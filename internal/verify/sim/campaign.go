@@ -98,7 +98,7 @@ type heldJob struct {
 }
 
 // claimed checks a reply that may have jobs. before is what was known when its request began.
-func (s *simulation) claimed(request *wire.Request, before knowledge, reply *wire.Reply) (held []heldJob) {
+func (s *simulation) claimed(request *wire.Request, before knowledge, reply *wire.Reply, renewed ...heldJob) (held []heldJob) {
 	jobs := decodeAll(reply.Tuples)
 	if reply.Code != "" && reply.Code != codeDied && reply.Code != string(errcode.Timeout) || len(jobs) != len(reply.Claims) {
 		s.unexpected("a claim", reply)
@@ -108,7 +108,7 @@ func (s *simulation) claimed(request *wire.Request, before knowledge, reply *wir
 		held = append(held, heldJob{reply.Claims[i], job[1].(int64)})
 	}
 	if len(request.Reads) > 0 {
-		s.checkReads(held, before, reply.Reads)
+		s.checkReads(slices.Concat(held, renewed), before, reply.Reads)
 	}
 	return held
 }

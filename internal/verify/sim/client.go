@@ -48,6 +48,8 @@ type client struct {
 	host string
 	// onLoss, if set, makes it ask to be told of the claims that it loses.
 	onLoss func(wire.ClaimID)
+	// onRecall must be set if it renews a stock.
+	onRecall func()
 	// sentUntil is when the last frame of any of its connections arrives.
 	sentUntil time.Duration
 	// toward is what its last move has named.
@@ -234,6 +236,9 @@ func (c *client) receive(reply *wire.Reply) {
 	}
 	for _, claim := range reply.Lost {
 		c.onLoss(claim)
+	}
+	if reply.Recall != 0 {
+		c.onRecall()
 	}
 	if reply.Seq == 0 {
 		return // a ping's

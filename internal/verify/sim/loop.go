@@ -38,7 +38,7 @@ type loopJob struct {
 // runLoop is the life of one worker, which ends when it dies or has stopped and holds nothing.
 func (sc *screening) runLoop(t *world.Task) {
 	s := sc.s
-	slots, limit := world.Pick(s.World, 1, 1, 3, 16, 48), world.Pick(s.World, 1, 8, depth.Most, depth.Most)
+	slots, limit := world.Pick(s.World, sc.slots...), world.Pick(s.World, 1, 8, depth.Most, depth.Most)
 	l := &loop{pipeline: pipeline{
 		sc: sc, c: s.newClient(), due: supply.Never,
 		terms: wire.Request{
@@ -46,9 +46,10 @@ func (sc *screening) runLoop(t *world.Task) {
 			Lease: &wire.Lease{Millis: uint64(loopLease.Milliseconds()), Tries: screeningTries, Shared: true},
 		},
 	}}
-	l.planner = supply.New(&l.pipeline, supply.Config{Slots: slots, Limit: limit, StartLimit: loopLease})
+	l.planner = supply.New(&l.pipeline, supply.Config{Slots: slots, Limit: limit, StartLimit: loopLease, MayRenew: true})
+	l.c.onRecall = l.recall
 	l.spread.Slots = slots
-	s.After(s.Between(0, 5*time.Second), l.befall)
+	s.After(s.Between(0, sc.firstMishap), l.befall)
 	for range slots {
 		s.Spawn(func(t *world.Task) {
 			l.serve(t)
@@ -182,13 +183,18 @@ func (p *pipeline) end(t *world.Task, job *loopJob, request wire.Request) *wire.
 	return reply
 }
 
-// receive checks the jobs of a reply. A request that was sent again may get its first answer, so their age then counts from the request.
-func (p *pipeline) receive(request *wire.Request, before knowledge, sentAt time.Duration, reply *wire.Reply) (jobs []*loopJob) {
+// receive checks the jobs of a reply, and the new reads of those that it has renewed.
+// A request that was sent again may get its first answer, so their age then counts from the request.
+func (p *pipeline) receive(request *wire.Request, before knowledge, sentAt time.Duration, reply *wire.Reply, renewed ...*loopJob) (jobs []*loopJob) {
+	var reread []heldJob
+	for _, job := range renewed {
+		reread = append(reread, job.heldJob)
+	}
 	arrived := p.sc.s.Now()
 	if p.c.conn == nil || p.c.conn.since > sentAt {
 		arrived = sentAt
 	}
-	for _, held := range p.sc.s.claimed(request, before, reply) {
+	for _, held := range p.sc.s.claimed(request, before, reply, reread...) {
 		jobs = append(jobs, &loopJob{heldJob: held, arrived: arrived})
 	}
 	for _, note := range reply.Notes {

@@ -32,7 +32,9 @@ type pipeline struct {
 	// suspects counts the slots whose jobs run alone or wait to.
 	suspects int
 	stopped  bool
-	due      time.Duration
+	// wasRenewed is set once a reply has renewed its stock.
+	wasRenewed bool
+	due        time.Duration
 }
 
 type idleSlot struct {
@@ -151,7 +153,7 @@ func (p *pipeline) begin(shard uint32) *loopBatch {
 func (p *pipeline) Send(ask supply.Ask) {
 	s := p.sc.s
 	var asking *loopBatch
-	if ask.Jobs > 0 {
+	if !ask.IsEmpty() {
 		asking = p.openOn(p.shard)
 	}
 	for _, b := range p.open {
@@ -170,6 +172,9 @@ func (p *pipeline) Send(ask supply.Ask) {
 // longestGathering is the limit in docs/internals/worker-loop.md on how long a batch's first finish waits for others.
 func (p *pipeline) longestGathering(b *loopBatch) time.Duration {
 	period := min(p.longestJob/4, 700*time.Millisecond)
+	if p.wasRenewed {
+		period = min(p.longestJob/4, loopLease)
+	}
 	limit := max(period+period/4, 40*time.Millisecond)
 	if p.isOver() {
 		limit = max(limit, 100*time.Millisecond)
@@ -189,10 +194,16 @@ func (p *pipeline) GiveUp() {
 
 func (p *pipeline) send(b *loopBatch, ask supply.Ask) {
 	s, request := p.sc.s, &b.request
-	if ask.Jobs > 0 {
+	if !ask.IsEmpty() {
 		request.Pattern, request.Reads, request.Max, request.Lease = p.terms.Pattern, p.terms.Reads, uint32(ask.Jobs), new(*p.terms.Lease)
-		request.Lease.Ahead, p.asked = ask.IsAhead(), ask.Jobs-ask.Needed
-		request.Linger = ask.MayLinger
+		request.Lease.Ahead, request.Linger, request.LingerMillis = ask.IsAhead(), ask.Linger > 0, uint32(ask.Linger.Milliseconds())
+	}
+	if ask.Jobs > 0 {
+		p.asked = ask.Jobs - ask.Needed
+	}
+	var renewed []*loopJob
+	if ask.Renews {
+		renewed = p.addRenewal(request)
 	}
 	before, sentAt := s.known(), s.Now()
 	s.Spawn(func(t *world.Task) {
@@ -206,16 +217,20 @@ func (p *pipeline) send(b *loopBatch, ask supply.Ask) {
 		p.lastReply, p.slowestReply = s.Now(), max(p.slowestReply, s.Now()-sentAt)
 		p.conclude(b, reply, &before)
 		heard := supply.Reply{
-			Ask: ask, Granted: len(reply.Claims), IsDiverted: reply.Hint != nil && len(b.jobs) > 0, Took: s.Now() - sentAt,
+			Ask: ask, Granted: len(reply.Claims), IsRenewed: reply.Renewed, IsDiverted: reply.Hint != nil && len(b.jobs) > 0, Took: s.Now() - sentAt,
 		}
-		p.planner.Replied(heard, s.Now())
+		if p.planner.Replied(heard, s.Now()); reply.Renewed {
+			p.renew(renewed)
+		} else {
+			renewed = nil
+		}
 		if len(reply.Refusals) > 0 {
 			p.planner.Halt(s.Now())
 		}
 		if reply.Hint != nil && p.planner.Follows(heard, s.Now()) {
 			p.shard = reply.Hint.Shard
 		}
-		p.restock(p.receive(request, before, sentAt, reply))
+		p.restock(p.receive(request, before, sentAt, reply, renewed...))
 	})
 }
 

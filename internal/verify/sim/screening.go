@@ -24,6 +24,9 @@ type screening struct {
 	// usualLength is the most that an ordinary job takes.
 	usualLength time.Duration
 	killers     []int64
+	// A loop has one of slots, and a load one of bursts. A loop's first mishap comes within firstMishap.
+	slots, bursts []int
+	firstMishap   time.Duration
 	// runsAlone counts, for each job, the times that a worker has set out to run it alone.
 	runsAlone map[int64]uint32
 	// written counts the jobs whose out was sent.
@@ -40,7 +43,13 @@ func (s *simulation) playLoops(t *world.Task) {
 	sc := &screening{
 		s: s, runsAlone: map[int64]uint32{}, killers: []int64{s.Rand.Int64N(50), s.Rand.Int64N(300)},
 		usualLength: world.Pick(s.World, 10*time.Microsecond, 5*time.Millisecond, 60*time.Millisecond, 600*time.Millisecond),
+		slots:       []int{1, 1, 3, 16, 48}, bursts: []int{1, 10, 120}, firstMishap: 5 * time.Second,
 	}
+	sc.play(t, operator)
+}
+
+func (sc *screening) play(t *world.Task, operator *client) {
+	s := sc.s
 	s.actor(s.newClient(), sc.load)
 	s.actor(s.newClient(), s.changeSetting)
 	for range 2 + s.Rand.IntN(3) {
@@ -73,7 +82,7 @@ func (sc *screening) load(t *world.Task, c *client) {
 		return
 	}
 	var batch []byte
-	for end := sc.written + world.Pick(s.World, 1, 10, 120); sc.written < end; sc.written++ {
+	for end := sc.written + world.Pick(s.World, sc.bursts...); sc.written < end; sc.written++ {
 		batch = append(batch, encode("job", sc.written)...)
 	}
 	// A batch over several shards may be stored in part when a disk is full, so each job has a request of its own there.

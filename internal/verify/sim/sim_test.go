@@ -40,6 +40,10 @@ func TestLoopsThatWorkAhead(t *testing.T) {
 		"loops stopped", "jobs cut short by a notice", "claims for several slots", "asks given up", "suspects run alone", "killers parked", "reads checked")
 }
 
+func TestRenewedStocks(t *testing.T) {
+	playSeeds(t, sim.RunRenewals, "unstarted jobs renewed", "unstarted jobs recalled", "unstarted jobs lost with their loop", "loops stopped", "reads checked")
+}
+
 func TestWideBags(t *testing.T) {
 	playSeeds(t, sim.RunWide, "parts closed", "entries beside tuples in a part", "adds to a hopping tuple", "waits beside a circling job", "races to create",
 		"widenings met", "tuples parked beside a drain", "tuples undone beside a drain", "tuples moved beside a drain")

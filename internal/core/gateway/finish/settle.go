@@ -104,6 +104,8 @@ func (o *settle) jobsAsked() uint32 {
 	switch {
 	case o.Route == nil || o.Span.Home() != o.shard && o.IsNarrow():
 		return 0
+	case o.Op == wire.OpSettle && o.Stock != 0:
+		return o.Max
 	case o.Op == wire.OpSettle:
 		return max(o.Max, 1)
 	default:
@@ -150,6 +152,8 @@ func (o *settle) answered(outcome *command.Outcome, reader kernel.ClaimReader) {
 			o.stock.NoteGranted(o.shard, outcome)
 		}
 		reply.Hint = o.hint(reply.Count)
+		// A loop that has been diverted to urgent jobs must not keep others ahead of them.
+		reply.Renewed = o.Op == wire.OpSettle && o.next == o.Max && o.room.tables.Renew(&o.Request, outcome)
 	}
 	o.ReplyAfter(reader, reply)
 }

@@ -66,6 +66,13 @@ func (c *Client) ListClaims(r *wire.Request) {
 // TellLost tells the client of claims that have ended without it.
 func (c *Client) TellLost(claims []wire.ClaimID) { c.send(&wire.Request{}, &wire.Reply{Lost: claims}) }
 
+// Recall asks a loop to return its unstarted jobs, unless its connection has ended.
+func (c *Client) Recall(stock uint32) {
+	if c.IsOpen() {
+		c.send(&wire.Request{}, &wire.Reply{Recall: stock})
+	}
+}
+
 // BeingEnded returns the secrets of a shard's claims that the client's unanswered requests end.
 func (c *Client) BeingEnded(shard uint32) (secrets []uint64) {
 	for _, r := range c.running {

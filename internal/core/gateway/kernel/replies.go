@@ -151,7 +151,7 @@ func (r *Request) ReplyAfter(reader ClaimReader, reply *wire.Reply) {
 		again.digest, again.otherDigests = r.otherDigests[0], r.otherDigests[1:]
 		r.HandOver(again)
 	case r.awaitsArrivals(reply):
-	case len(reply.Claims) > 0 && len(r.Reads) > 0 && !r.Cancel:
+	case (len(reply.Claims) > 0 || reply.Renewed && len(r.Rereads) > 0) && len(r.Reads) > 0 && !r.Cancel:
 		next, kept := reader.ReadFor(r)
 		*kept = *reply
 		r.HandOver(next)

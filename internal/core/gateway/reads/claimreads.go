@@ -22,7 +22,7 @@ type claimReads struct {
 	waitedMillis uint32
 	// notice is nil unless the reads may take effect before they start.
 	notice *Notice
-	// values has one item for each claim and template, and pending counts the reads among them that have not ended.
+	// values has one item for each claim and template, and then for each reread. pending counts the reads among them that have not ended.
 	values  []claimRead
 	pending int
 	// lone is the memory of values if there is just one.
@@ -65,8 +65,12 @@ func (rs *Room) newClaimReads(claimed *kernel.Request, notice *Notice) (*kernel.
 
 func (o *claimReads) Start() {
 	rs := o.room
+	var rereads wire.Templates
+	if o.answer.Renewed {
+		rereads = o.Rereads
+	}
 	o.values = o.lone[:]
-	if count := len(o.answer.Claims) * len(o.Reads); count > 1 {
+	if count := len(o.answer.Claims)*len(o.Reads) + len(rereads); count > 1 {
 		o.values = make([]claimRead, count)
 	}
 	rs.replies++
@@ -80,6 +84,12 @@ func (o *claimReads) Start() {
 			}
 			next++
 		}
+	}
+	for _, pattern := range rereads {
+		if filled += len(pattern); filled <= limits.BatchBytes {
+			o.startRead(next, rs.lookups.find(command.Query{Space: o.Space, Pattern: pattern}, &o.Placement))
+		}
+		next++
 	}
 	if o.pending == 0 {
 		o.sendReply()
@@ -122,7 +132,7 @@ func (o *claimReads) Leave() {
 }
 
 func (o *claimReads) sendReply() {
-	room, size := limits.ReadBytes+limits.ClaimReadBytes*len(o.answer.Claims), 0
+	room, size := limits.ReadBytes+limits.ClaimReadBytes*(len(o.values)/len(o.Reads)), 0
 	for i := range o.values {
 		size += len(o.values[i].Match()) + 3
 	}

@@ -1,4 +1,4 @@
-// Package stock estimates how many jobs each shard has, and chooses the shard on which a worker claims next.
+// Package stock estimates how many jobs each shard has, and chooses the shard on which a worker claims next, and recalls unstarted jobs.
 package stock
 
 import (
@@ -54,7 +54,7 @@ func (g *Room) HasWorkers(key kernel.QueryKey) bool {
 	return s != nil && s.isForWorkers
 }
 
-// Table is where the matches of an open pattern, or those in a wide bag, were lately plentiful.
+// Table is where the matches of an open pattern, or those in a wide bag, were lately plentiful. A narrow bag has one only for renewals.
 type Table struct {
 	room *Room
 	key  kernel.QueryKey
@@ -90,6 +90,7 @@ type Stock struct {
 	answeredAt time.Duration
 	poked      *link.Call
 	report
+	keepers keepers
 	// These are as of the plan.
 	weight float64
 	isNear bool
@@ -123,6 +124,10 @@ func (g *Room) stockTableWithin(r *kernel.Request, limit int) *Table {
 	if r.Route == nil || r.IsNarrow() {
 		return nil
 	}
+	return g.tableWithin(r, limit)
+}
+
+func (g *Room) tableWithin(r *kernel.Request, limit int) *Table {
 	s := g.stockTables[r.QueryKey()]
 	if s == nil {
 		if g.stocked.Used >= limit {
@@ -174,6 +179,7 @@ func (s *Table) tick() {
 		s.startWatching()
 	}
 	s.tickSupply()
+	s.tickKeepers()
 	s.plan.isCurrent = false
 	if g.Env.Now()-s.usedAt < stockTableLinger || s.isAwaited() {
 		g.Later(StockTick, s.tick)

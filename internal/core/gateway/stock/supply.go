@@ -50,9 +50,9 @@ type report struct {
 type urgency struct {
 	priority uint8
 	jobs     uint64
-	// diverted counts the loops that have been sent there since.
-	diverted uint64
-	heardAt  time.Duration
+	// diverted counts the loops that have been sent there since, and recalled those whose stocks have been recalled for them.
+	diverted, recalled uint64
+	heardAt            time.Duration
 }
 
 // startWatching starts the table's calls, if it has none and the gateway has room for them.
@@ -80,7 +80,7 @@ func (s *Table) tickSupply() {
 }
 
 // moveWatch has more shards watched. A waiting call must be pinged, so many gateways cannot all watch many shards. Each then
-// watches a window that moves round them, and keeps the shards that have urgent jobs, that its node leads or that it favours.
+// watches a window that moves round them, and keeps the shards that have urgent jobs or renewed stocks, that its node leads or that it favours.
 func (s *Table) moveWatch() {
 	g := s.room
 	gateways := max(len(g.Cluster.View().Gateways()), 1)
@@ -105,7 +105,7 @@ func (s *Table) moveWatch() {
 	s.watched, s.unwatched = append(s.watched, s.unwatched[:count]...), s.unwatched[count:]
 	calm := slices.IndexFunc(s.watched, func(shard uint32) bool {
 		k := s.stocks[shard]
-		return k.urgency.priority == 0 && k != s.plan.favourite && !keeps(shard)
+		return k.urgency.priority == 0 && k != s.plan.favourite && k.keepers.order.Len() == 0 && !keeps(shard)
 	})
 	if calm >= 0 && len(s.watched)-calm > width {
 		shard := s.watched[calm]
@@ -120,7 +120,7 @@ func (s *Table) askSupply(k *Stock) {
 	k.isCounted = true
 	k.call = g.Links.Call(k.shard, asked, func(a *command.Answer) {
 		s.urgentShards[u.priority]--
-		u.priority, u.jobs, u.diverted, u.heardAt = a.Outcome.Priority, a.Stock, 0, g.Env.Now()
+		*u = urgency{priority: a.Outcome.Priority, jobs: a.Stock, heardAt: g.Env.Now()}
 		s.urgentShards[u.priority]++
 		if u.priority == 0 {
 			s.hearCount(k, a.Stock)
@@ -161,7 +161,7 @@ func (s *Table) unwatch(shard uint32) {
 func (s *Table) isAwaited() bool {
 	unused := s.room.Env.Now() - s.usedAt
 	if !s.isForWorkers { // Nothing tells whether a taker is still at work.
-		return s.isWholeBag && unused < takerLinger
+		return s.isWholeBag && s.span.Len() > 1 && unused < takerLinger
 	}
 	return s.watching && unused < watchLinger && (s.AnyAbove(0) || s.room.Leases.HoldsClaims())
 }

@@ -87,6 +87,7 @@ var workloads = map[string]workload{
 	"saves":      startSaves,
 	"pauses":     startPauses,
 	"copies":     startSecondCopies,
+	"renewals":   startRenewals,
 }
 
 // Workloads lists the names that Config.Workloads may hold.
