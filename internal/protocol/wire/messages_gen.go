@@ -1610,8 +1610,8 @@ func (z Refusal) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(49)
-	var zb0001Mask uint64 /* 49 bits */
+	zb0001Len := uint32(51)
+	var zb0001Mask uint64 /* 51 bits */
 	_ = zb0001Mask
 	if z.Code == "" {
 		zb0001Len--
@@ -1741,65 +1741,73 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Refusals == nil {
+	if z.Renewed == false {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.ParkedGroups == nil {
+	if z.Refusals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Unsaved == nil {
+	if z.ParkedGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Later == nil {
+	if z.Unsaved == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Walked == false {
+	if z.Later == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.FromLoad == false {
+	if z.Walked == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.TakenBack == false {
+	if z.FromLoad == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.HeldBack == false {
+	if z.TakenBack == false {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Paused == false {
+	if z.HeldBack == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Held == nil {
+	if z.Paused == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.Values == nil {
+	if z.Held == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.Addrs == nil {
+	if z.Values == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.Redirect == false {
+	if z.Addrs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
 	}
-	if z.Receipt == false {
+	if z.Redirect == false {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
 	}
-	if z.Lost == nil {
+	if z.Receipt == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000000
+	}
+	if z.Lost == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000000000000
+	}
+	if z.Recall == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2013,6 +2021,11 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBytes(o, z.Digest)
 		}
 		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+			// string "renewed"
+			o = append(o, 0xa7, 0x72, 0x65, 0x6e, 0x65, 0x77, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Renewed)
+		}
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "refusals"
 			o = append(o, 0xa8, 0x72, 0x65, 0x66, 0x75, 0x73, 0x61, 0x6c, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Refusals)))
@@ -2050,7 +2063,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "parked_groups"
 			o = append(o, 0xad, 0x70, 0x61, 0x72, 0x6b, 0x65, 0x64, 0x5f, 0x67, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ParkedGroups)))
@@ -2058,7 +2071,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, z.ParkedGroups[za0005])
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "unsaved"
 			o = append(o, 0xa7, 0x75, 0x6e, 0x73, 0x61, 0x76, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Unsaved)))
@@ -2096,7 +2109,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "later"
 			o = append(o, 0xa5, 0x6c, 0x61, 0x74, 0x65, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Later)))
@@ -2104,32 +2117,32 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBytes(o, z.Later[za0007])
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "walked"
 			o = append(o, 0xa6, 0x77, 0x61, 0x6c, 0x6b, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Walked)
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "from_load"
 			o = append(o, 0xa9, 0x66, 0x72, 0x6f, 0x6d, 0x5f, 0x6c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendBool(o, z.FromLoad)
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "taken_back"
 			o = append(o, 0xaa, 0x74, 0x61, 0x6b, 0x65, 0x6e, 0x5f, 0x62, 0x61, 0x63, 0x6b)
 			o = msgp.AppendBool(o, z.TakenBack)
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "held_back"
 			o = append(o, 0xa9, 0x68, 0x65, 0x6c, 0x64, 0x5f, 0x62, 0x61, 0x63, 0x6b)
 			o = msgp.AppendBool(o, z.HeldBack)
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "paused"
 			o = append(o, 0xa6, 0x70, 0x61, 0x75, 0x73, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Paused)
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "held"
 			o = append(o, 0xa4, 0x68, 0x65, 0x6c, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
@@ -2141,7 +2154,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "values"
 			o = append(o, 0xa6, 0x76, 0x61, 0x6c, 0x75, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Values)))
@@ -2153,7 +2166,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "addrs"
 			o = append(o, 0xa5, 0x61, 0x64, 0x64, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Addrs)))
@@ -2161,17 +2174,17 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Addrs[za0010])
 			}
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "redirect"
 			o = append(o, 0xa8, 0x72, 0x65, 0x64, 0x69, 0x72, 0x65, 0x63, 0x74)
 			o = msgp.AppendBool(o, z.Redirect)
 		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "receipt"
 			o = append(o, 0xa7, 0x72, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74)
 			o = msgp.AppendBool(o, z.Receipt)
 		}
-		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
 			// string "lost"
 			o = append(o, 0xa4, 0x6c, 0x6f, 0x73, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
@@ -2181,6 +2194,11 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, z.Lost[za0011].Shard)
 				o = msgp.AppendUint64(o, z.Lost[za0011].Secret)
 			}
+		}
+		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
+			// string "recall"
+			o = append(o, 0xa6, 0x72, 0x65, 0x63, 0x61, 0x6c, 0x6c)
+			o = msgp.AppendUint32(o, z.Recall)
 		}
 	}
 	return
@@ -2539,6 +2557,12 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Digest")
 				return
 			}
+		case "renewed":
+			z.Renewed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Renewed")
+				return
+			}
 		case "refusals":
 			var zb0009 uint32
 			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -2818,6 +2842,12 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "recall":
+			z.Recall, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recall")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2858,7 +2888,7 @@ func (z *Reply) Msgsize() (s int) {
 	} else {
 		s += z.Verdict.Msgsize()
 	}
-	s += 9 + msgp.Uint8Size + 10 + msgp.Uint32Size + 6 + msgp.BytesPrefixSize + len(z.Reads) + 7 + msgp.BytesPrefixSize + len(z.Digest) + 9 + msgp.ArrayHeaderSize
+	s += 9 + msgp.Uint8Size + 10 + msgp.Uint32Size + 6 + msgp.BytesPrefixSize + len(z.Reads) + 7 + msgp.BytesPrefixSize + len(z.Digest) + 8 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize
 	for za0004 := range z.Refusals {
 		s += 1 + 6 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Refusals[za0004].Code) + 8 + msgp.StringPrefixSize + len(z.Refusals[za0004].Message)
 	}
@@ -2882,7 +2912,7 @@ func (z *Reply) Msgsize() (s int) {
 	for za0010 := range z.Addrs {
 		s += msgp.StringPrefixSize + len(z.Addrs[za0010])
 	}
-	s += 9 + msgp.BoolSize + 8 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize + (len(z.Lost) * (14 + msgp.Uint32Size + msgp.Uint64Size))
+	s += 9 + msgp.BoolSize + 8 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize + (len(z.Lost) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 7 + msgp.Uint32Size
 	return
 }
 
@@ -2890,8 +2920,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(55)
-	var zb0001Mask uint64 /* 55 bits */
+	zb0001Len := uint32(57)
+	var zb0001Mask uint64 /* 57 bits */
 	_ = zb0001Mask
 	if z.Stamp == 0 {
 		zb0001Len--
@@ -2961,145 +2991,153 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Shard == 0 {
+	if z.Stock == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Groups == nil {
+	if z.Rereads.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Saves == nil {
+	if z.Shard == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.AsState == false {
+	if z.Groups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Afresh == false {
+	if z.Saves == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.After.IsZero() {
+	if z.AsState == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Judging == nil {
+	if z.Afresh == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Field == 0 {
+	if z.After.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Lowest == false {
+	if z.Judging == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Numbers == 0 {
+	if z.Field == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Split == false {
+	if z.Lowest == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Walk == false {
+	if z.Numbers == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Alone == false {
+	if z.Split == false {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.ToSpace == 0 {
+	if z.Walk == false {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.ToPriority == nil {
+	if z.Alone == false {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.StopAtLoads == false {
+	if z.ToSpace == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Interrupted == false {
+	if z.ToPriority == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Streak == 0 {
+	if z.StopAtLoads == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.DelayMillis == 0 {
+	if z.Interrupted == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Attempt == nil {
+	if z.Streak == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Token == 0 {
+	if z.DelayMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Fresh == false {
+	if z.Attempt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Offers == false {
+	if z.Token == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.PatienceMillis == 0 {
+	if z.Fresh == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.Cancel == false {
+	if z.Offers == false {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.Kept == 0 {
+	if z.PatienceMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.Claims == nil {
+	if z.Cancel == false {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
 	}
-	if z.Check == false {
+	if z.Kept == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
 	}
-	if z.Columns == false {
+	if z.Claims == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000000
 	}
-	if z.Value == nil {
+	if z.Check == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000000
 	}
-	if z.ForClaim == nil {
+	if z.Columns == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000000
 	}
-	if z.Park == false {
+	if z.Value == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000000
 	}
-	if z.ForJobs == false {
+	if z.ForClaim == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000000
 	}
-	if z.OrWaiting == false {
+	if z.Park == false {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000000
 	}
-	if z.Discard == false {
+	if z.ForJobs == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000000
+	}
+	if z.OrWaiting == false {
+		zb0001Len--
+		zb0001Mask |= 0x80000000000000
+	}
+	if z.Discard == false {
+		zb0001Len--
+		zb0001Mask |= 0x100000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3227,11 +3265,25 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint32(o, z.LingerMillis)
 		}
 		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "stock"
+			o = append(o, 0xa5, 0x73, 0x74, 0x6f, 0x63, 0x6b)
+			o = msgp.AppendUint32(o, z.Stock)
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "rereads"
+			o = append(o, 0xa7, 0x72, 0x65, 0x72, 0x65, 0x61, 0x64, 0x73)
+			o, err = z.Rereads.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Rereads")
+				return
+			}
+		}
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "shard"
 			o = append(o, 0xa5, 0x73, 0x68, 0x61, 0x72, 0x64)
 			o = msgp.AppendUint32(o, z.Shard)
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "groups"
 			o = append(o, 0xa6, 0x67, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
@@ -3243,7 +3295,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "saves"
 			o = append(o, 0xa5, 0x73, 0x61, 0x76, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Saves)))
@@ -3255,17 +3307,17 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "as_state"
 			o = append(o, 0xa8, 0x61, 0x73, 0x5f, 0x73, 0x74, 0x61, 0x74, 0x65)
 			o = msgp.AppendBool(o, z.AsState)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "afresh"
 			o = append(o, 0xa6, 0x61, 0x66, 0x72, 0x65, 0x73, 0x68)
 			o = msgp.AppendBool(o, z.Afresh)
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "after"
 			o = append(o, 0xa5, 0x61, 0x66, 0x74, 0x65, 0x72)
 			o, err = z.After.MarshalMsg(o)
@@ -3274,7 +3326,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "judging"
 			o = append(o, 0xa7, 0x6a, 0x75, 0x64, 0x67, 0x69, 0x6e, 0x67)
 			if z.Judging == nil {
@@ -3287,42 +3339,42 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "field"
 			o = append(o, 0xa5, 0x66, 0x69, 0x65, 0x6c, 0x64)
 			o = msgp.AppendUint32(o, z.Field)
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "lowest"
 			o = append(o, 0xa6, 0x6c, 0x6f, 0x77, 0x65, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.Lowest)
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "numbers"
 			o = append(o, 0xa7, 0x6e, 0x75, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendUint64(o, z.Numbers)
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "split"
 			o = append(o, 0xa5, 0x73, 0x70, 0x6c, 0x69, 0x74)
 			o = msgp.AppendBool(o, z.Split)
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "walk"
 			o = append(o, 0xa4, 0x77, 0x61, 0x6c, 0x6b)
 			o = msgp.AppendBool(o, z.Walk)
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "alone"
 			o = append(o, 0xa5, 0x61, 0x6c, 0x6f, 0x6e, 0x65)
 			o = msgp.AppendBool(o, z.Alone)
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "to_space"
 			o = append(o, 0xa8, 0x74, 0x6f, 0x5f, 0x73, 0x70, 0x61, 0x63, 0x65)
 			o = msgp.AppendUint64(o, z.ToSpace)
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "to_priority"
 			o = append(o, 0xab, 0x74, 0x6f, 0x5f, 0x70, 0x72, 0x69, 0x6f, 0x72, 0x69, 0x74, 0x79)
 			if z.ToPriority == nil {
@@ -3331,27 +3383,27 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, *z.ToPriority)
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "stop_at_loads"
 			o = append(o, 0xad, 0x73, 0x74, 0x6f, 0x70, 0x5f, 0x61, 0x74, 0x5f, 0x6c, 0x6f, 0x61, 0x64, 0x73)
 			o = msgp.AppendBool(o, z.StopAtLoads)
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "interrupted"
 			o = append(o, 0xab, 0x69, 0x6e, 0x74, 0x65, 0x72, 0x72, 0x75, 0x70, 0x74, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Interrupted)
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "streak"
 			o = append(o, 0xa6, 0x73, 0x74, 0x72, 0x65, 0x61, 0x6b)
 			o = msgp.AppendUint64(o, z.Streak)
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "delay_ms"
 			o = append(o, 0xa8, 0x64, 0x65, 0x6c, 0x61, 0x79, 0x5f, 0x6d, 0x73)
 			o = msgp.AppendUint64(o, z.DelayMillis)
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "attempt"
 			o = append(o, 0xa7, 0x61, 0x74, 0x74, 0x65, 0x6d, 0x70, 0x74)
 			if z.Attempt == nil {
@@ -3364,37 +3416,37 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Attempt.Reservation)
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "token"
 			o = append(o, 0xa5, 0x74, 0x6f, 0x6b, 0x65, 0x6e)
 			o = msgp.AppendUint64(o, z.Token)
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "fresh"
 			o = append(o, 0xa5, 0x66, 0x72, 0x65, 0x73, 0x68)
 			o = msgp.AppendBool(o, z.Fresh)
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "offers"
 			o = append(o, 0xa6, 0x6f, 0x66, 0x66, 0x65, 0x72, 0x73)
 			o = msgp.AppendBool(o, z.Offers)
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "patience_ms"
 			o = append(o, 0xab, 0x70, 0x61, 0x74, 0x69, 0x65, 0x6e, 0x63, 0x65, 0x5f, 0x6d, 0x73)
 			o = msgp.AppendUint32(o, z.PatienceMillis)
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "cancel"
 			o = append(o, 0xa6, 0x63, 0x61, 0x6e, 0x63, 0x65, 0x6c)
 			o = msgp.AppendBool(o, z.Cancel)
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "kept"
 			o = append(o, 0xa4, 0x6b, 0x65, 0x70, 0x74)
 			o = msgp.AppendUint32(o, z.Kept)
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "claims"
 			o = append(o, 0xa6, 0x63, 0x6c, 0x61, 0x69, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
@@ -3405,17 +3457,17 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Claims[za0004].Secret)
 			}
 		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
 			// string "check"
 			o = append(o, 0xa5, 0x63, 0x68, 0x65, 0x63, 0x6b)
 			o = msgp.AppendBool(o, z.Check)
 		}
-		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
 			// string "columns"
 			o = append(o, 0xa7, 0x63, 0x6f, 0x6c, 0x75, 0x6d, 0x6e, 0x73)
 			o = msgp.AppendBool(o, z.Columns)
 		}
-		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
 			// string "value"
 			o = append(o, 0xa5, 0x76, 0x61, 0x6c, 0x75, 0x65)
 			if z.Value == nil {
@@ -3428,7 +3480,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
 			// string "for_claim"
 			o = append(o, 0xa9, 0x66, 0x6f, 0x72, 0x5f, 0x63, 0x6c, 0x61, 0x69, 0x6d)
 			if z.ForClaim == nil {
@@ -3440,22 +3492,22 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.ForClaim.Secret)
 			}
 		}
-		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000000) == 0 { // if not omitted
 			// string "park"
 			o = append(o, 0xa4, 0x70, 0x61, 0x72, 0x6b)
 			o = msgp.AppendBool(o, z.Park)
 		}
-		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000000) == 0 { // if not omitted
 			// string "for_jobs"
 			o = append(o, 0xa8, 0x66, 0x6f, 0x72, 0x5f, 0x6a, 0x6f, 0x62, 0x73)
 			o = msgp.AppendBool(o, z.ForJobs)
 		}
-		if (zb0001Mask & 0x20000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000000) == 0 { // if not omitted
 			// string "or_waiting"
 			o = append(o, 0xaa, 0x6f, 0x72, 0x5f, 0x77, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
 			o = msgp.AppendBool(o, z.OrWaiting)
 		}
-		if (zb0001Mask & 0x40000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000000) == 0 { // if not omitted
 			// string "discard"
 			o = append(o, 0xa7, 0x64, 0x69, 0x73, 0x63, 0x61, 0x72, 0x64)
 			o = msgp.AppendBool(o, z.Discard)
@@ -3662,6 +3714,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.LingerMillis, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "LingerMillis")
+				return
+			}
+		case "stock":
+			z.Stock, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stock")
+				return
+			}
+		case "rereads":
+			bts, err = z.Rereads.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rereads")
 				return
 			}
 		case "shard":
@@ -4060,7 +4124,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint32Size + msgp.Uint64Size
 	}
-	s += 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 6 + z.Reads.Msgsize() + 8 + msgp.BoolSize + 7 + msgp.BoolSize + 10 + msgp.Uint32Size + 6 + msgp.Uint32Size + 7 + msgp.ArrayHeaderSize
+	s += 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 6 + z.Reads.Msgsize() + 8 + msgp.BoolSize + 7 + msgp.BoolSize + 10 + msgp.Uint32Size + 6 + msgp.Uint32Size + 8 + z.Rereads.Msgsize() + 6 + msgp.Uint32Size + 7 + msgp.ArrayHeaderSize
 	for za0002 := range z.Groups {
 		s += z.Groups[za0002].Msgsize()
 	}
