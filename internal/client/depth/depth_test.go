@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const term = 1900 * time.Millisecond
+
 // trained returns a gauge that has seen many equal jobs and replies.
 func trained(slots, limit int, length time.Duration, bytes int) Gauge {
 	g := New(slots, limit, term)
