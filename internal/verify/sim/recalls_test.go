@@ -66,7 +66,10 @@ func TestAStockIsRecalledOnceItIsWanted(t *testing.T) {
 		},
 		"a job is urgent": addUrgentJob,
 		"the bag is paused": func(task *world.Task, c *client) {
-			c.admin(task, admin.Pause, admin.BagPause{Space: c.s.space, Pattern: jobs})
+			name := map[bool]string{true: "default", false: "keyed"}[c.s.space == 1]
+			if reply := c.set(task, pauseSetting(admin.Pause, name, jobs)); reply.Code != "" {
+				c.s.unexpected("a pause", reply)
+			}
 		},
 	} {
 		for _, isKeyed := range []bool{false, true} {
