@@ -1,12 +1,15 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/tools/bench/screen"
@@ -40,24 +43,48 @@ type campaignWorker struct {
 	jobsBySecond   []int64
 }
 
-// work runs one worker until the phase is over. The worker holds no job afterwards.
-func (r *campaignRun) work(ctx context.Context, base *worker) error {
-	w := &campaignWorker{worker: base, run: r, jobsBySecond: make([]int64, r.Duration/time.Second)}
-	time.Sleep(rand.N(r.JobLength + 1)) // real workers are not in step
-	loop := w.claimAndFinish
-	if r.Form == Work {
-		loop = w.useLibraryLoop
+// work runs the workers of one connection until the phase is over. They hold no job afterwards.
+func (r *campaignRun) work(ctx context.Context, connection *worker) (err error) {
+	var workers []*campaignWorker
+	for index := connection.index * r.perConnection(); index < r.Workers && len(workers) < r.perConnection(); index++ {
+		base := &worker{Client: connection.Client, index: index, phase: connection.phase}
+		workers = append(workers, &campaignWorker{worker: base, run: r, jobsBySecond: make([]int64, r.Duration/time.Second)})
 	}
-	if err := loop(ctx); err != nil {
+	if r.Form == Work {
+		r.fallOutOfStep()
+		err = r.useLibraryLoop(ctx, workers)
+	} else {
+		err = r.useCalls(ctx, workers)
+	}
+	if err != nil {
 		return err
 	}
-	r.finished.Add(w.jobs)
-	r.timeline.add(w.jobsBySecond)
-	r.tupleOps.Add(w.jobs * tupleOpsPerJob)
-	r.requests.Add(w.requests)
-	r.busy.Add(int64(w.busy))
-	r.idle.Add(int64(w.idle))
+	for _, w := range workers {
+		r.finished.Add(w.jobs)
+		r.timeline.add(w.jobsBySecond)
+		r.tupleOps.Add(w.jobs * tupleOpsPerJob)
+		r.requests.Add(w.requests)
+		r.busy.Add(int64(w.busy))
+		r.idle.Add(int64(w.idle))
+	}
 	return ctx.Err()
+}
+
+// fallOutOfStep delays a start, since real workers are not in step.
+func (r *campaignRun) fallOutOfStep() { time.Sleep(rand.N(r.JobLength + 1)) }
+
+// useCalls gives each worker a goroutine.
+func (r *campaignRun) useCalls(ctx context.Context, workers []*campaignWorker) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, w := range workers {
+		group.Go(func() error {
+			ctx, cancel := context.WithCancel(ctx) // Workers that shared a context would all lock its channel on every call.
+			defer cancel()
+			r.fallOutOfStep()
+			return w.claimAndFinish(ctx)
+		})
+	}
+	return group.Wait()
 }
 
 // compute spends a job's length on it, and records how long the worker had waited for it.
@@ -142,22 +169,24 @@ func (w *campaignWorker) claimAndFinish(ctx context.Context) (err error) {
 	return nil
 }
 
-// useLibraryLoop counts the jobs that it ran, because the loop does not report single finishes.
-func (w *campaignWorker) useLibraryLoop(ctx context.Context) error {
+// useLibraryLoop gives each worker a slot of one loop. It counts the jobs that they ran, because the loop does not report single finishes.
+func (r *campaignRun) useLibraryLoop(ctx context.Context, workers []*campaignWorker) error {
 	running, stop := context.WithCancel(ctx)
 	defer stop()
-	var options []shardline.Option
-	if w.run.claimsBringReads() {
+	options := []shardline.Option{shardline.WithSlots(len(workers))}
+	if r.claimsBringReads() {
 		options = append(options, screen.WithParam)
 	}
-	if w.run.Ahead != nil {
-		options = append(options, shardline.WithAhead(*w.run.Ahead))
+	if r.Ahead != nil {
+		options = append(options, shardline.WithAhead(*r.Ahead))
 	}
-	var problem error
-	err := w.Work(running, screen.JobPattern, func(handling context.Context, job shardline.Tuple) (shardline.Effects, error) {
+	problems := make([]error, len(workers))
+	err := workers[0].Work(running, screen.JobPattern, func(handling context.Context, job shardline.Tuple) (shardline.Effects, error) {
+		slot := shardline.SlotOf(handling)
+		w := workers[slot]
 		param, err := w.param(ctx, shardline.ClaimOf(handling))
 		if err != nil {
-			problem = err
+			problems[slot] = err
 			stop()
 			return shardline.Effects{}, err
 		}
@@ -168,5 +197,5 @@ func (w *campaignWorker) useLibraryLoop(ctx context.Context) error {
 		w.jobs++
 		return effects, nil
 	}, options...)
-	return errors.Join(problem, err)
+	return errors.Join(cmp.Or(problems...), err)
 }

@@ -92,6 +92,7 @@ func addWorkloadCommands(parent *cobra.Command, f *benchFlags) {
 	var campaign bench.Campaign
 	set := f.add(parent, "campaign", "Claim a job, read a parameter, finish with 22 results; collect them", 512, &campaign).Flags()
 	set.StringVar((*string)(&campaign.Form), "form", string(bench.Calls), "calls for two requests a job, reads for one, or work for the library's loop")
+	set.IntVar(&campaign.PerConnection, "per-connection", 1, "workers that share a connection; with --form work, the slots of one loop")
 	set.BoolVar(&campaign.OwnRead, "own-read", false, "with --form work, the handler reads its parameter itself")
 	set.Func("ahead", "with --form work, hold at most `n` unstarted jobs (default: the loop decides)", func(text string) error {
 		n, err := strconv.Atoi(text)
