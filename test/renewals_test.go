@@ -14,7 +14,6 @@ import (
 
 // The slots end their jobs together, so those in stock wait for a whole job's length, which is longer than their first reads are good for.
 func TestARenewedJobStartsWithFreshReads(t *testing.T) {
-	t.Parallel()
 	const slots, jobLength, freshness = 8, 5 * time.Second, 2 * time.Second
 	s := newSpace(t, nil)
 	require.NoError(t, s.OutMany(s.ctx, manyJobs(200)))

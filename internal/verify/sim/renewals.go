@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
@@ -15,10 +17,36 @@ func RunRenewals(seed uint64, log io.Writer) (Report, error) {
 		operator := s.foundForJobs(t)
 		sc := &screening{
 			s: s, runsAlone: map[int64]uint32{}, usualLength: world.Pick(s.World, 4*time.Second, 9*time.Second),
-			slots: []int{3, 8, 16}, bursts: []int{10, 250}, firstMishap: 25 * time.Second,
+			slots: []int{8, 16, 24}, bursts: []int{10, 250}, firstMishap: 25 * time.Second,
 		}
+		s.actor(s.newClient(), sc.raid)
 		sc.play(t, operator)
 	})
+}
+
+// raid now and then holds all the free jobs of a shard for a moment, so that its stocks are recalled.
+func (sc *screening) raid(t *world.Task, c *client) {
+	s := sc.s
+	if t.Await(s.Between(0, 8*time.Second), func() bool { return s.stopped }) {
+		return
+	}
+	claim := wire.Request{
+		Op: wire.OpClaim, Space: s.space, Pattern: encode("job", tuple.Int), Max: limits.BatchClaims,
+		Lease: &wire.Lease{Millis: uint64(loopLease.Milliseconds()), Tries: screeningTries, Shared: true},
+	}
+	jobs := s.claimed(&claim, s.known(), c.start(claim, time.Second).wait(t))
+	if len(jobs) == 0 {
+		return
+	}
+	t.Sleep(0, 500*time.Millisecond)
+	back := wire.Request{Op: wire.OpSettle, Space: s.space, Shard: jobs[0].claim.Shard}
+	for _, job := range jobs {
+		back.Groups = append(back.Groups, wire.Group{Ending: wire.EndReturn, Claims: []uint64{job.claim.Secret}})
+	}
+	c.mustInsist(t, back)
+	for _, job := range jobs {
+		c.forget(job)
+	}
 }
 
 // addRenewal has a request renew the unstarted jobs of its shard, and returns those.

@@ -73,7 +73,7 @@ func (l *Leader) urgency(c *Call) (answer command.Answer, ready, isBare bool) {
 	}
 	answer.Outcome.Status = command.Done
 	supply := c.Command.(*command.Supply)
-	if g.Pattern.Selective() || g.Bag == "" || g.present.MayOutrank(&g.Query, 0) {
+	if g.Pattern.Selective() || g.Bag == "" || g.Paused != nil || g.present.MayOutrank(&g.Query, 0) {
 		if g.present.FindAny(&g.Query, l.Store, &budget) != nil {
 			bag := g.present.Leads[0].Bag
 			answer.Outcome.Priority, answer.Stock = bag.Priority(), l.Store.Bag(bag).Live
