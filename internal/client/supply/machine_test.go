@@ -26,6 +26,8 @@ type machine struct {
 	queued int
 	// reconnects makes each reply come on a new connection, so that its jobs are as old as its request.
 	reconnects bool
+	// renews makes the cluster renew the stock.
+	renews bool
 
 	now, due time.Duration
 	events   []event
@@ -46,7 +48,7 @@ type totals struct {
 
 func newMachine(slots int, length, roundTrip time.Duration) *machine {
 	m := &machine{random: rand.New(rand.NewPCG(1, 2)), length: length, roundTrip: roundTrip, free: math.MaxInt}
-	m.planner = supply.New(m, supply.Config{Slots: slots, Limit: depth.Most, StartLimit: 1900 * time.Millisecond})
+	m.planner = supply.New(m, supply.Config{Slots: slots, Limit: depth.Most, StartLimit: 1900 * time.Millisecond, MayRenew: true})
 	for range slots {
 		m.after(0, m.wait)
 	}
@@ -120,9 +122,13 @@ func (m *machine) Ask(ask supply.Ask) {
 	if ask.IsAhead() && m.isRationed {
 		granted = 0
 	}
+	isRenewed := ask.Renews && m.renews
 	m.grant(granted, func() {
 		m.sending--
-		m.planner.Replied(supply.Reply{Ask: ask, Granted: granted, Took: m.roundTrip}, m.now)
+		m.planner.Replied(supply.Reply{Ask: ask, Granted: granted, IsRenewed: isRenewed, Took: m.roundTrip}, m.now)
+		if isRenewed {
+			m.planner.Renew(func(time.Duration) bool { return true }, m.now)
+		}
 	})
 }
 

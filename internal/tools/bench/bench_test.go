@@ -48,6 +48,8 @@ func TestOnARunningCluster(t *testing.T) {
 		"campaign":                       {plain, Campaign{Jobs: 500, Collectors: 2}, "finish_p99_ms"},
 		"campaign keyed":                 {keyed, Campaign{Jobs: 500, Separate: true}, "drained_results_per_s"},
 		"campaign in the library's loop": {plain, Campaign{Form: Work, Jobs: 500, JobLength: time.Millisecond, Collectors: 1}, "idle_percent"},
+		"campaign on shared connections": {plain, Campaign{Form: Reads, PerConnection: 3, Jobs: 500, Collectors: 1}, "take_p99_ms"},
+		"campaign in the slots of loops": {plain, Campaign{Form: Work, PerConnection: 3, Ahead: new(0), Jobs: 500, Collectors: 1}, "idle_percent"},
 		"campaign with reads":            {keyed, Campaign{Form: Reads, Jobs: 500, Collectors: 1}, "take_p99_ms"},
 		"campaign whose handler reads":   {plain, Campaign{Form: Work, OwnRead: true, Jobs: 500, Collectors: 1}, "read_p99_ms"},
 		"single":                         {plain, Single{Size: 5000, Read: true}, "read_p999_ms"},

@@ -39,6 +39,7 @@ var Bugs = slices.Concat(
 	spanBugs,
 	startBugs,
 	steeringBugs,
+	renewalBugs,
 	repairBugs,
 	saveBugs,
 	scheduleBugs,
