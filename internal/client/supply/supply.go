@@ -193,7 +193,7 @@ func (p *Planner[J]) Advance(now time.Duration) (due time.Duration) {
 	}
 	c := p.loop.Conditions()
 	p.watchAsk(now)
-	if p.isHalted(&c, now) {
+	if p.isHalted(&c, now) || p.claiming > 0 { // Its finishes then wait no longer than those of any other loop.
 		p.gauge.SetRenewed(false)
 	}
 	if len(p.stock) > 0 && p.isUnfit(&c, now) {
