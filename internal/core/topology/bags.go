@@ -16,6 +16,7 @@ type spaceBags struct {
 	latestToken uint64
 	// orderedFamilies are those in which an owner has made some bag ordered.
 	orderedFamilies map[string]bool
+	requiresTags    bool
 }
 
 func indexBags(records []catalog.Bag) map[uint64]spaceBags {
@@ -25,7 +26,7 @@ func indexBags(records []catalog.Bag) map[uint64]spaceBags {
 		if !known {
 			bags = spaceBags{records: map[string]catalog.Bag{}, bySignature: map[string]int{}, byToken: map[uint64]int{}, orderedFamilies: map[string]bool{}}
 		}
-		bags.records[string(bag.Signature)] = bag
+		bags.records[string(bag.Signature)], bags.requiresTags = bag, bags.requiresTags || bag.RequiredTag != ""
 		if signature := tuple.Signature(bag.Signature); bag.Width == admin.Ordered && signature.IsValid() {
 			bags.orderedFamilies[string(signature.AppendFamily(nil))] = true
 		}
@@ -64,6 +65,9 @@ func (v *View) Cap(space uint64, signature tuple.Signature) admin.Cap {
 func (v *View) RequiredTag(space uint64, signature tuple.Signature) string {
 	return v.bags[space].records[string(signature)].RequiredTag
 }
+
+// RequiresTags reports whether any bag of a space has a RequiredTag.
+func (v *View) RequiresTags(space uint64) bool { return v.bags[space].requiresTags }
 
 // Intent returns a bag's latest, if that is open or was refused.
 func (v *View) Intent(space uint64, signature tuple.Signature) admin.Intent {

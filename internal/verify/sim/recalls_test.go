@@ -65,6 +65,9 @@ func TestAStockIsRecalledOnceItIsWanted(t *testing.T) {
 			}
 		},
 		"a job is urgent": addUrgentJob,
+		"a tag is required": func(task *world.Task, c *client) {
+			c.must(task, wire.Request{Op: wire.OpSetBag, Pattern: jobs, Body: []byte(`{"require_tag":"new"}`)})
+		},
 		"the bag is paused": func(task *world.Task, c *client) {
 			name := map[bool]string{true: "default", false: "keyed"}[c.s.space == 1]
 			if reply := c.set(task, pauseSetting(admin.Pause, name, jobs)); reply.Code != "" {
@@ -73,6 +76,9 @@ func TestAStockIsRecalledOnceItIsWanted(t *testing.T) {
 		},
 	} {
 		for _, isKeyed := range []bool{false, true} {
+			if isKeyed && cause == "a tag is required" { // A keyed bag has no settings.
+				continue
+			}
 			for _, failsOver := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%s, keyed %v, failover %v", cause, isKeyed, failsOver), func(t *testing.T) {
 					t.Parallel()

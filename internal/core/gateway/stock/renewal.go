@@ -12,8 +12,8 @@ import (
 
 // A loop may keep its unstarted jobs from one request to the next while its gateway renews them. That is a promise to recall
 // them once their shard has no free job, which includes a pause, or once more urgent jobs wait. The table's calls tell of both
-// (supply.go). Nothing is logged or acknowledged: a renewal lasts under two seconds, which bounds the harm of a lost recall.
-// See models/recall.pml and journal/renewed-stock.md.
+// (supply.go). A newly required tag recalls them too. Nothing is logged or acknowledged: a renewal lasts under
+// two seconds, which bounds the harm of a lost recall. See models/recall.pml and journal/renewed-stock.md.
 
 // keeperLife outlasts a renewal, whose reply may first wait for its reads.
 const keeperLife = 3 * time.Second
@@ -40,6 +40,8 @@ type keepers struct {
 	places map[keeperID]*list.Element
 }
 
+func (ks *keepers) oldest() *keeper { return ks.order.Front().Value.(*keeper) }
+
 func (ks *keepers) remove(place *list.Element) *keeper {
 	loop := ks.order.Remove(place).(*keeper)
 	delete(ks.places, loop.keeperID)
@@ -60,7 +62,7 @@ func (g *Room) Renew(r *kernel.Request, granted *command.Outcome) bool {
 	if s == nil || r.IsNarrow() { // Only renewals use a narrow bag's table.
 		s = g.tableWithin(r, g.stocked.Limit/2)
 	}
-	if s == nil || !s.stocks[r.Shard].hasFreeJobs() {
+	if s == nil || !s.stocks[r.Shard].hasFreeJobs() || s.requiredTag != "" && s.requiredTag != r.LeaseTerms().Tag {
 		return false
 	}
 	ks, id := &s.stocks[r.Shard].keepers, keeperID{r.Client, r.Stock}
@@ -92,16 +94,32 @@ func (k *Stock) hasFreeJobs() bool {
 	return k != nil && k.isCounted && (k.counted > 0 || k.urgency.priority > 0)
 }
 
+// someTag stands for those of a pattern's many bags. No worker has it, so none of their stocks is renewed.
+const someTag = "\x00"
+
+// followTag notes when the table's bags come to require another tag.
+func (s *Table) followTag() {
+	view := s.room.Cluster.View()
+	tag := view.RequiredTag(s.key.Space, s.signature)
+	if s.signature == nil && view.RequiresTags(s.key.Space) {
+		tag = someTag
+	}
+	if tag != s.requiredTag {
+		s.requiredTag, s.tagChangedAt = tag, s.room.Env.Now()
+	}
+}
+
 // tickKeepers forgets the loops that no longer renew, and recalls the stocks that are wanted.
 func (s *Table) tickKeepers() {
+	s.followTag()
 	left, lapsed := recallsPerTick, s.room.Env.Now()-keeperLife
 	for _, k := range s.known {
 		ks := &k.keepers
-		for ks.order.Len() > 0 && ks.order.Front().Value.(*keeper).renewedAt < lapsed {
+		for ks.order.Len() > 0 && ks.oldest().renewedAt < lapsed {
 			ks.remove(ks.order.Front())
 		}
-		for ; left > 0 && ks.order.Len() > 0 && !k.hasFreeJobs(); left-- {
-			ks.recall(ks.order.Back())
+		for ; left > 0 && ks.order.Len() > 0 && (!k.hasFreeJobs() || ks.oldest().renewedAt <= s.tagChangedAt); left-- {
+			ks.recall(ks.order.Front())
 		}
 	}
 	if urgent := s.MoreUrgent(nil); urgent != nil {

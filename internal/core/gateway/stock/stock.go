@@ -2,6 +2,7 @@
 package stock
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/gateway/kernel"
@@ -10,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -63,6 +65,10 @@ type Table struct {
 	stocks map[uint32]*Stock
 	known  []*Stock
 	plan   plan
+	// signature is nil if the pattern matches many bags. requiredTag is what those require, since tagChangedAt.
+	signature    tuple.Signature
+	requiredTag  string
+	tagChangedAt time.Duration
 	// isWholeBag says that a shard counts the pattern's matches at once.
 	isWholeBag bool
 	// isForWorkers is set once an unnamed claim has used it, and isReused once a second request has. A lone take is not worth a call to every shard.
@@ -137,6 +143,8 @@ func (g *Room) tableWithin(r *kernel.Request, limit int) *Table {
 		s.span = g.Spans.Follow(r.KnownSpan(), s.spanChanged)
 		g.stocked.Used += stockTableBytes(s.key, s.span.Len())
 		s.isWholeBag = r.Signature != nil && !r.Parsed.Selective()
+		s.signature = slices.Clone(r.Signature)
+		s.followTag()
 		s.turn = int(s.seed % uint64(s.span.Len()))
 		g.stockTables[s.key] = s
 		g.Later(StockTick, s.tick)
