@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -101,10 +102,20 @@ func BenchmarkSmallSaves(b *testing.B) {
 }
 
 // BenchmarkLargeSaves has b.N claims of one bag save 2 MB twice on six nodes, 32 at a time, beside a neighbour's outs.
+// Each state is different, and the last ones are read back.
 func BenchmarkLargeSaves(b *testing.B) {
 	const stateBytes = 2_000_000
 	cluster := clustertest.Start(b, localcluster.Options{Nodes: 6, Shards: 64})
-	runs, state := holdJobs(b, newSpaceAt(b, cluster.Addrs(), nil), 32), randomState(stateBytes)
+	runs, noise := holdJobs(b, newSpaceAt(b, cluster.Addrs(), nil), 32), randomState(stateBytes+2*b.N)
+	stateOf := func(run, round int) []byte { return noise[2*run+round:][:stateBytes] }
+	forEach := func(do func(run int) error) {
+		var group errgroup.Group
+		group.SetLimit(32)
+		for i := range runs {
+			group.Go(func() error { return do(i * 7919 % len(runs)) })
+		}
+		require.NoError(b, group.Wait())
+	}
 	neighbour, before := newSpaceAt(b, cluster.Addrs(), nil), useOf(b, cluster)
 	var waits []time.Duration
 	var watching sync.WaitGroup
@@ -117,21 +128,33 @@ func BenchmarkLargeSaves(b *testing.B) {
 	})
 	b.SetBytes(2 * stateBytes)
 	b.ResetTimer()
-	for range 2 {
-		var saving errgroup.Group
-		saving.SetLimit(32)
-		for i := range runs {
-			saving.Go(func() error { return runs[i*7919%len(runs)].save(state) })
-		}
-		require.NoError(b, saving.Wait())
+	for round := range 2 {
+		forEach(func(i int) error { return runs[i].save(stateOf(i, round)) })
 	}
 	b.StopTimer()
 	stop()
 	watching.Wait()
-	after, bytes := useOf(b, cluster), float64(2*stateBytes*b.N)
-	b.ReportMetric((after.cpuSeconds-before.cpuSeconds)*150e6/bytes, "server-cores/150MBps")
-	b.ReportMetric((after.writtenBytes-before.writtenBytes)/3/bytes, "disk-B/B/replica")
+	after, size := useOf(b, cluster), float64(2*stateBytes*b.N)
+	b.ReportMetric((after.cpuSeconds-before.cpuSeconds)*150e6/size, "server-cores/150MBps")
+	b.ReportMetric((after.writtenBytes-before.writtenBytes)/3/size, "disk-B/B/replica")
 	if slices.Sort(waits); len(waits) > 0 {
 		b.ReportMetric(float64(waits[len(waits)*99/100].Milliseconds()), "neighbour-p99-ms")
+		b.ReportMetric(float64(waits[len(waits)/2].Milliseconds()), "neighbour-p50-ms")
+		b.ReportMetric(float64(waits[len(waits)-1].Milliseconds()), "neighbour-max-ms")
 	}
+	readFrom := time.Now()
+	forEach(func(i int) error { return runs[i].checkLastSave(stateOf(i, 1)) })
+	b.ReportMetric(size/2e6/time.Since(readFrom).Seconds(), "read-MB/s")
+}
+
+func (r *savingRun) checkLastSave(want []byte) error {
+	saved, err := r.values.LastSave(r.ctx, r.id, r.ClaimID)
+	if err != nil {
+		return err
+	}
+	state := bytes.NewBuffer(make([]byte, 0, len(want)))
+	if err := r.values.Saved(r.ctx, r.id, r.ClaimID, saved, state); err != nil || bytes.Equal(want, state.Bytes()) {
+		return err
+	}
+	return fmt.Errorf("claim %v has another state than its last", r.ClaimID)
 }

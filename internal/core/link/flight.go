@@ -121,6 +121,7 @@ func (l *Links) setAsideIfLate(s *stream) {
 	if l.isLate(s) && !s.window.isPrivate {
 		own := l.newWindow(s.window.node, max(min(s.flight.used.total(), s.window.size), leastWindow))
 		own.isPrivate, own.clearAt, own.isNodeBusy = true, s.window.clearAt, s.window.isNodeBusy
+		own.bulkYields, own.bulkHalvings = s.window.bulkYields, mostBulkHalvings
 		l.setWindow(s, own)
 	}
 }

@@ -17,6 +17,9 @@ import (
 // A window shrinks if calls take long and its node says that long turns are the cause. Otherwise a full window grows, so distance
 // or a slow sync, which a smaller window would not mend, costs no throughput. Beyond ampleWindow it grows only while that
 // leaves the delay as it was. If the delay grows too, the calls are queueing for a disk or a network, and had better wait here.
+//
+// Loads get only a floor of the window while the node has small requests. Those share its disk and its connections, and every
+// gateway has such a floor. So it shrinks, down to one call, for as long as calls take far longer than they can.
 
 // The sizes of a window.
 var leastWindow, usualWindow, ampleWindow = threshold.Of(128, 2), threshold.Of(1024, 4), threshold.Of(8192, 16)
@@ -26,6 +29,8 @@ const (
 	targetDelay = 40 * time.Millisecond
 	// A class may always have 1/floorShare of the window, whatever the others have.
 	floorShare = 8
+	// The floor of loads is halved at most so often.
+	mostBulkHalvings = 6
 	// heldCallBytes is about the memory of a call and its request, apart from their tuples.
 	heldCallBytes = 1 << 10
 )
@@ -46,6 +51,9 @@ type window struct {
 	isNodeBusy bool
 	// bulkYields keeps that class to its floor, since the node serves small requests, perhaps from other gateways.
 	bulkYields bool
+	// bulkHalvings shrink that floor. leastDelay is about the shortest recent one, which distance or an idle disk explains.
+	bulkHalvings int
+	leastDelay   time.Duration
 	// isPrivate is set on the window of a late stream.
 	isPrivate bool
 }
@@ -107,6 +115,9 @@ func (w *window) hasRoomFor(class Class) bool {
 	if class == Bulk {
 		size, yields = min(size, ampleWindow), w.bulkYields
 	}
+	if yields {
+		size = max(size>>w.bulkHalvings, 1)
+	}
 	return w.used[class]*floorShare < size || w.used.total() < size && !yields
 }
 
@@ -166,6 +177,7 @@ func (w *window) resize(began, now time.Duration, load command.NodeLoad) {
 	delay, step := now-began, max(leastWindow/4, 1)
 	inTurns := turnsPerCall * load.LongestTurn
 	w.isNodeBusy, w.bulkYields = inTurns >= delay, load.HasSmallCalls
+	w.resizeBulkFloor(delay)
 	if w.size <= ampleWindow {
 		w.baseDelay = max(delay, w.baseDelay-w.baseDelay/8)
 	}
@@ -180,6 +192,19 @@ func (w *window) resize(began, now time.Duration, load command.NodeLoad) {
 		w.grow(w.size/8 + step)
 	}
 	w.size, w.resizedAt, w.fullAt = max(w.size, leastWindow), now, 0
+}
+
+func (w *window) resizeBulkFloor(delay time.Duration) {
+	const forgetting = 64
+	if w.leastDelay += (delay - w.leastDelay) / forgetting; w.resizedAt == 0 || delay < w.leastDelay {
+		w.leastDelay = delay
+	}
+	switch queueing := delay - w.leastDelay; {
+	case w.bulkYields && queueing > targetDelay:
+		w.bulkHalvings = min(w.bulkHalvings+1, mostBulkHalvings)
+	case !w.bulkYields || queueing < targetDelay/2:
+		w.bulkHalvings = max(w.bulkHalvings-1, 0)
+	}
 }
 
 // grow leaves a window alone that has held nothing back. Loads that are kept to their floor take it only to ampleWindow.

@@ -120,6 +120,12 @@ func (h home) recordKey(space uint64, key string) []byte {
 	return append(h.key(kindRecord, space), key...)
 }
 
+// bulkKey appends the key of a bulk record.
+func (h home) bulkKey(dst []byte, space, number uint64) []byte {
+	dst = appendNumbers(binary.BigEndian.AppendUint32(append(dst, byte(kindBulk)), h.group), h.generation, space)
+	return appendNumbers(append(dst, bulkPrefix...), number)
+}
+
 func appendNumbers(key []byte, numbers ...uint64) []byte {
 	for _, n := range numbers {
 		key = binary.BigEndian.AppendUint64(key, n)

@@ -14,6 +14,8 @@ type model struct {
 	appended uint64
 	bags     map[BagKey]modelBag
 	records  map[modelRecord]string
+	// bulk has the bulk records, with "" for those that have gone.
+	bulk map[modelRecord]string
 }
 
 type modelBag struct {
@@ -31,10 +33,12 @@ type modelRecord struct {
 	key   string
 }
 
-func newModel() *model { return &model{bags: map[BagKey]modelBag{}, records: map[modelRecord]string{}} }
+func newModel() *model {
+	return &model{bags: map[BagKey]modelBag{}, records: map[modelRecord]string{}, bulk: map[modelRecord]string{}}
+}
 
 func (m *model) clone() *model {
-	c := &model{appended: m.appended, bags: map[BagKey]modelBag{}, records: maps.Clone(m.records)}
+	c := &model{appended: m.appended, bags: map[BagKey]modelBag{}, records: maps.Clone(m.records), bulk: maps.Clone(m.bulk)}
 	for k, b := range m.bags {
 		c.bags[k] = modelBag{b.tail, slices.Clone(b.tuples)}
 	}
@@ -125,4 +129,9 @@ func (m *model) spaces() (ids []uint64) {
 func (m *model) drop(space uint64) {
 	maps.DeleteFunc(m.bags, func(k BagKey, _ modelBag) bool { return k.Space() == space })
 	maps.DeleteFunc(m.records, func(r modelRecord, _ string) bool { return r.space == space })
+	for r := range m.bulk {
+		if r.space == space {
+			m.bulk[r] = ""
+		}
+	}
 }

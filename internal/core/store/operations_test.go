@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -290,10 +291,38 @@ func (w *world) useRecord(g int, r modelRecord) {
 		s.Delete(r.space, r.key)
 	case 3:
 		w.checkRecords(g, r.space, r.key[:w.IntN(2)])
+	case 4:
+		w.useBulk(g, r.space)
 	}
 	want, exists := m.records[r]
 	got, found := s.Get(r.space, r.key)
 	require.Equal(w.t, results(want, exists), results(string(got), found))
+}
+
+// useBulk frees some neighbouring bulk records, and appends others.
+func (w *world) useBulk(g int, space uint64) {
+	s, m := w.shards[g], w.models[g]
+	live := slices.DeleteFunc(slices.Collect(maps.Keys(m.bulk)), func(r modelRecord) bool { return r.space != space || m.bulk[r] == "" })
+	slices.SortFunc(live, func(a, b modelRecord) int { return strings.Compare(a.key, b.key) })
+	live = live[w.IntN(len(live)+1):]
+	for _, r := range live[:min(len(live), w.IntN(6))] {
+		m.bulk[r] = ""
+		s.FreeBulk(space, lastNumber([]byte(r.key)))
+	}
+	for range w.IntN(6) {
+		value := strconv.Itoa(w.Int())
+		m.appended++
+		require.Equal(w.t, m.appended, s.AppendBulk(space, []byte(value)))
+		m.bulk[modelRecord{space, BulkKey(m.appended)}] = value
+	}
+	w.checkBulk(g)
+}
+
+func (w *world) checkBulk(g int) {
+	for r, want := range w.models[g].bulk {
+		got, _ := w.shards[g].Get(r.space, r.key)
+		require.Equal(w.t, want, string(got))
+	}
 }
 
 func (w *world) checkRecords(g int, space uint64, prefix string) {
@@ -327,6 +356,7 @@ func (w *world) checkAll(g int) {
 	for _, space := range append(w.spaces[:], 0) {
 		w.checkRecords(g, space, "")
 	}
+	w.checkBulk(g)
 }
 
 // mix lays tuples end to end, most of them as column blocks.

@@ -21,6 +21,9 @@ func (s *Shard) Get(space uint64, key string) ([]byte, bool) {
 
 // changedRecord returns a record that is newer in memory than on disk.
 func (sp *space) changedRecord(key string) (value []byte, changed bool) {
+	if isBulk(key) {
+		return sp.changedBulk(lastNumber([]byte(key)))
+	}
 	value, changed = sp.records[key]
 	if !changed {
 		value, changed = sp.savingRecords[key]
@@ -55,7 +58,7 @@ func (s *Shard) Shrink(space uint64, key string, value []byte) {
 	}
 	sp := s.space(space)
 	if _, unsaved := sp.records[key]; !unsaved {
-		r := &sp.shrunk[flagNumber(isBulk(key))]
+		r := &sp.shrunk
 		if r.end == "" {
 			r.from = key
 		}
@@ -82,14 +85,18 @@ func (sp *space) setRecord(key string, value []byte) {
 	if sp.records == nil {
 		sp.records = map[string][]byte{}
 	}
-	size := sp.recordCharge.bytes + int64(cap(value))
+	growth := cap(value)
 	if old, changed := sp.records[key]; changed {
-		size -= int64(cap(old))
+		growth -= cap(old)
 	} else {
-		size += int64(recordOverhead + len(key))
+		growth += recordOverhead + len(key)
 	}
 	sp.records[key] = value
-	sp.shard.recharge(&sp.recordCharge, size, true)
+	sp.chargeRecords(growth)
+}
+
+func (sp *space) chargeRecords(growth int) {
+	sp.shard.recharge(&sp.recordCharge, sp.recordCharge.bytes+int64(growth), true)
 }
 
 // HasRecord reports whether some record has a key from `from` up to end.

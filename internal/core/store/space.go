@@ -30,8 +30,10 @@ type space struct {
 	laterWrites   []recordWriter
 	recordsStored bool // the disk may hold records
 	recordCharge  charge
-	// shrunk spans the records that have shrunk since the last capture: the ordinary ones, and the bulk ones.
-	shrunk [2]struct{ from, end string }
+	// shrunk spans the records that have shrunk since the last capture.
+	shrunk struct{ from, end string }
+	// bulk and savingBulk are as records and savingRecords, and share their charge.
+	bulk, savingBulk bulkChanges
 }
 
 type recordWriter = func(put func(key string, value []byte))

@@ -39,6 +39,8 @@ type Saved struct {
 
 	// Clients need none of the rest. ID names the job's records on its shard.
 	ID uint64 `msg:"i,omitempty"`
+	// Record is the number of the bulk record of an inline state.
+	Record uint64 `msg:"r,omitempty"`
 	// Space, Home and Put are the space, shard and serial of the value of a state that was put.
 	Space uint64 `msg:"n,omitempty"`
 	Home  uint32 `msg:"h,omitempty"`

@@ -149,8 +149,8 @@ func (z *Save) Msgsize() (s int) {
 func (z *Saved) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
 	_ = zb0001Mask
 	if z.Size == 0 {
 		zb0001Len--
@@ -180,36 +180,40 @@ func (z *Saved) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Space == 0 {
+	if z.Record == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Home == 0 {
+	if z.Space == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Put == 0 {
+	if z.Home == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Serial == 0 {
+	if z.Put == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Kept == 0 {
+	if z.Serial == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Sum == 0 {
+	if z.Kept == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.HasAdvanced == false {
+	if z.Sum == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.HasAdvanced == false {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -252,36 +256,41 @@ func (z *Saved) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.ID)
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "r"
+			o = append(o, 0xa1, 0x72)
+			o = msgp.AppendUint64(o, z.Record)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "n"
 			o = append(o, 0xa1, 0x6e)
 			o = msgp.AppendUint64(o, z.Space)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "h"
 			o = append(o, 0xa1, 0x68)
 			o = msgp.AppendUint32(o, z.Home)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "p"
 			o = append(o, 0xa1, 0x70)
 			o = msgp.AppendUint64(o, z.Put)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "s"
 			o = append(o, 0xa1, 0x73)
 			o = msgp.AppendUint64(o, z.Serial)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "k"
 			o = append(o, 0xa1, 0x6b)
 			o = msgp.AppendUint32(o, z.Kept)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "c"
 			o = append(o, 0xa1, 0x63)
 			o = msgp.AppendUint32(o, z.Sum)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "a"
 			o = append(o, 0xa1, 0x61)
 			o = msgp.AppendBool(o, z.HasAdvanced)
@@ -360,6 +369,12 @@ func (z *Saved) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ID")
 				return
 			}
+		case "r":
+			z.Record, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Record")
+				return
+			}
 		case "n":
 			z.Space, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -416,6 +431,6 @@ func (z *Saved) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Saved) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint64Size + 5 + msgp.Uint64Size + 7 + msgp.Uint64Size + 6 + msgp.Uint64Size + 5 + msgp.BytesPrefixSize + len(z.Hash) + 4 + msgp.StringPrefixSize + len(z.Tag) + 8 + msgp.Uint8Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint32Size + 2 + msgp.Uint32Size + 2 + msgp.BoolSize
+	s = 3 + 7 + msgp.Uint64Size + 5 + msgp.Uint64Size + 7 + msgp.Uint64Size + 6 + msgp.Uint64Size + 5 + msgp.BytesPrefixSize + len(z.Hash) + 4 + msgp.StringPrefixSize + len(z.Tag) + 8 + msgp.Uint8Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint32Size + 2 + msgp.Uint32Size + 2 + msgp.BoolSize
 	return
 }

@@ -94,7 +94,7 @@ func (m *Machine) deletePieces(space uint64, id command.ValueID) {
 		var piece pieceRecord
 		base.Decode(record, &piece)
 		m.store.Delete(space, key)
-		m.store.Free(space, store.BulkKey(piece.Number))
+		m.store.FreeBulk(space, piece.Number)
 		m.setValueBytes(space, m.ValueBytes(space)-piece.Bytes)
 	})
 }

@@ -3,7 +3,7 @@
 // A save belongs to its job's note, which describes it in a [wire.Saved] and goes with the job from bag to claim and back.
 // The bytes stay where they are meanwhile, so they weigh on no claim, scan or answer:
 //
-//   - A small state is a record in the job's space, and each save overwrites it.
+//   - A small state is a bulk record in the job's space. Each save appends a new one and frees the last.
 //   - A large state is an ordinary stored value of that space's [command.StateSpace].
 //   - The values that the job's runs had sealed before a save are stored too, since the state may name them.
 //
@@ -21,17 +21,12 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// The keys of a job's records go on with its [wire.Saved.ID]. That of a [command.OwnedValue] ends in its place, which
+// The key of a [command.OwnedValue] goes on with its job's [wire.Saved.ID], and ends in its place. That
 // counts the kept values from 0, and is statePlace for a large state.
-const (
-	statePrefix, ownedPrefix = "Vt", "Vo"
-	statePlace               = math.MaxUint32
-)
+const ownedPrefix, statePlace = "Vo", math.MaxUint32
 
 // StateKey is the key of the record of a small state, which is a [wire.PieceTuple].
-func StateKey(saved *wire.Saved) string {
-	return string(binary.BigEndian.AppendUint64([]byte(statePrefix), saved.ID))
-}
+func StateKey(saved *wire.Saved) string { return store.BulkKey(saved.Record) }
 
 func ownedKey(saved *wire.Saved, place uint32) string {
 	return string(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte(ownedPrefix), saved.ID), place))
@@ -95,11 +90,10 @@ func (b *Book) Replace(space uint64, last *wire.Saved, state *State) *wire.Saved
 		record, next.Sum = wire.PieceTuple(state.Inline), crc32.ChecksumIEEE(state.Inline)
 	}
 	next.HasAdvanced = last == nil || last.HasAdvanced || last.Size != next.Size || last.Sum != next.Sum || !bytes.Equal(last.Hash, next.Hash)
-	if last != nil && (last.IsPut() || next.IsPut()) {
+	if last != nil {
 		b.shard.DeleteValues(b.removeState(space, last))
-		last = nil
 	}
-	b.putState(space, next, record, InlineBytes(last))
+	b.putState(space, next, record)
 	b.keep(space, next, state.Sealed)
 	return next
 }
@@ -117,13 +111,13 @@ func ValueOf(saved *wire.Saved) command.OwnedValue {
 	return command.OwnedValue{Space: saved.Space, Value: wire.Value{Shard: saved.Home, Serial: saved.Put, Size: saved.Size, Hash: saved.Hash}}
 }
 
-func (b *Book) putState(space uint64, saved *wire.Saved, record []byte, overwrittenBytes int64) {
+func (b *Book) putState(space uint64, saved *wire.Saved, record []byte) {
 	if saved.IsPut() {
 		b.store.Put(space, ownedKey(saved, statePlace), wire.Append(nil, new(ValueOf(saved))))
 		return
 	}
-	b.store.Put(space, StateKey(saved), record)
-	b.shard.CountBytes(space, InlineBytes(saved)-overwrittenBytes)
+	saved.Record = b.store.AppendBulk(space, record)
+	b.shard.CountBytes(space, InlineBytes(saved))
 }
 
 // removeState returns the value of a large state, which the job no longer owns here.
@@ -132,7 +126,7 @@ func (b *Book) removeState(space uint64, saved *wire.Saved) []command.OwnedValue
 		b.store.Delete(space, ownedKey(saved, statePlace))
 		return []command.OwnedValue{ValueOf(saved)}
 	}
-	b.store.Delete(space, StateKey(saved))
+	b.store.FreeBulk(space, saved.Record)
 	b.shard.CountBytes(space, -InlineBytes(saved))
 	return nil
 }

@@ -9,7 +9,7 @@ var (
 	falseProgress = []verdict.Promise{verdict.TrueProgress}
 
 	lateSaveWins    = []edit{{saveRulesFile, "save.Serial <= note.Saved.Serial:", "save.Serial == note.Saved.Serial:"}}
-	jobsShareAState = []edit{{savesFile, "[]byte(statePrefix), saved.ID)", "[]byte(statePrefix), saved.Number)"}}
+	jobsShareAState = []edit{{savesFile, "store.BulkKey(saved.Record)", "store.BulkKey(saved.Record - 1)"}}
 	saveIsLeft      = []edit{{travelsFile, "if t.taken <= 0 ||", "if !t.isFinished ||"}}
 	lostRunSaves    = []edit{{saveRulesFile, "claim := m.ClaimIn(space, save.Claim)\n", "claim := m.ClaimIn(space, save.Claim)\n" +
 		"for other := range m.Claims() {\nif claim == nil && other.Bag().Space() == space {\nclaim = other\n}\n}\n"}}
