@@ -93,6 +93,10 @@ type loop struct {
 	// noticed ends with the notice, or when working does.
 	noticed    context.Context
 	giveNotice context.CancelFunc
+	departure  departure
+	// vacated ends once no handler is running after the notice.
+	vacated     context.Context
+	noteVacated context.CancelFunc
 
 	// unclaimed ends with the loop's first claim, or when claiming does.
 	unclaimed context.Context
@@ -190,6 +194,8 @@ func (l *loop) run(ctx context.Context) error {
 	l.claiming, l.stopClaiming = context.WithCancelCause(l.working)
 	l.starting, l.stopStarting = context.WithCancel(l.working)
 	l.noticed, l.giveNotice = context.WithCancel(l.working)
+	l.departure.parting, l.departure.part = context.WithCancel(l.noticed)
+	l.vacated, l.noteVacated = context.WithCancel(context.Background())
 	l.unstopped = ctx
 	l.unclaimed, l.noteClaim = context.WithCancel(l.claiming)
 	l.ending, stopEnding = context.WithCancel(context.WithoutCancel(ctx))
@@ -248,6 +254,10 @@ func (l *loop) run(ctx context.Context) error {
 	cause := context.Cause(l.claiming)
 	if l.UntilDone && errors.Is(cause, ErrLimit) {
 		cause = l.endAtLimit()
+	} else if errors.Is(cause, errLeft) { // Its own jobs may have been the last.
+		if end := l.endAtLimit(); !errors.Is(end, ErrLimit) {
+			cause = end
+		}
 	}
 	switch {
 	case l.err != nil:
@@ -473,6 +483,9 @@ func (l *loop) endRun(claim *claimed.Job, slot *Slot, run jobRun, results Result
 	e := &ending{claim: claim, kind: wire.EndFinish, run: run}
 	e.effects, err = results.Encoded()
 	slot.hasFedReads = slot.hasFedReads || err == nil && slot.FeedsReads(e.effects)
+	if err == nil {
+		l.noteIfFed(e.effects)
+	}
 	switch e.effects = withRecord(claim, e.effects); {
 	case err != nil:
 		verdict, err = l.conclude(claim, run, err)
@@ -524,7 +537,9 @@ func (l *loop) callHandler(claim *claimed.Job, others []*claimed.Job, slot *Slot
 		if run := h.progress.Load(); run != nil {
 			claim.Run.Saves = run.Meter()
 		}
-		l.running.Add(-1)
+		if l.running.Add(-1) == 0 && l.noticed.Err() != nil {
+			l.noteVacated()
+		}
 		l.leaveCallback()
 		if panicked := recover(); panicked != nil {
 			_ = l.endPanicked(claim, fmt.Errorf("panic: %v\n%.*s", panicked, stackBytes, debug.Stack())) // the lease covers a failure here

@@ -14,8 +14,8 @@ import (
 // Package progress sends the states that jobs save. The loop tells it when a run began, and when the worker has notice.
 
 // ErrSavedAtNotice is the cause with which a handler's context ends once a state that it saved during the grace
-// is stored. The rest of the grace would be lost work, so the job goes back at no cost.
-var ErrSavedAtNotice = errors.New("the worker has notice, and the job has saved its progress")
+// is stored. The rest of the grace would be lost work, so the job goes back at no cost. So does a job whose worker is no longer needed.
+var ErrSavedAtNotice = errors.New("the worker is about to leave, and the job has saved its progress")
 
 // ErrBatchSaves refuses a save in a batch.
 var ErrBatchSaves = errcode.New(errcode.Invalid, "a job in a batch cannot save its progress; run such jobs one at a time")
@@ -33,11 +33,8 @@ func ProgressOf(ctx context.Context) (*progress.Run, error) {
 	if run := h.progress.Load(); run != nil {
 		return run, nil
 	}
-	start := progress.Start{At: time.Now().Add(h.started - clock()), Notice: h.loop.noticed.Done()}
+	start := progress.Start{At: time.Now().Add(h.started - clock()), Notice: h.loop.departure.parting.Done(), Part: h.partAfterSave}
 	start.Meter = h.loop.meter.NewSaves(h.claim.Saved != nil)
-	if h.loop.Grace > 0 || h.loop.GraceOver != nil {
-		start.Part = h.part
-	}
 	run := h.claim.Progress(start)
 	h.progress.Store(run)
 	return run, nil

@@ -64,17 +64,24 @@ func (l *loop) startSlotReports() (stop func()) {
 	return func() { cancel(); reporter.Wait() }
 }
 
-// reportSlots makes its first report at once, so that other workers know where a retry can go.
+// reportSlots makes its first report at once, so that other workers know where a retry can go. It makes another
+// as soon as the runs have ended after a notice. The machine may be gone before its last one, and what they saved would count as lost.
 func (l *loop) reportSlots(reporting context.Context) {
 	report := wire.SlotReport{Loop: rand.Uint32(), IsFirst: true}
+	resting, wake := context.WithCancel(reporting)
+	defer wake()
+	defer context.AfterFunc(l.vacated, wake)()
 	for ; reporting.Err() == nil; report.IsFirst = false {
 		sentAt := clock()
+		if resting.Err() != nil {
+			resting = reporting
+		}
 		period := l.sendSlotReport(reporting, report, usualPeriod)
 		if waited := clock() - sentAt; waited >= connectionPoll {
 			l.meter.NoteOutage(waited)
 		}
 		// The node of a new connection has yet to hear of the loop.
-		for pace.Sleep(reporting, min(period-(clock()-sentAt), connectionPoll)) {
+		for pace.Sleep(resting, min(period-(clock()-sentAt), connectionPoll)) {
 			if since := clock() - sentAt; since >= period || l.space.Session.ConnectionAge() < since {
 				break
 			}
@@ -128,10 +135,13 @@ func (l *loop) sendSlotReport(patience context.Context, report wire.SlotReport, 
 	}
 	report.Slots, report.Busy, report.AgeMillis = reading.Slots, reading.Busy, uint64(reading.Age.Milliseconds())
 	report.Account, report.Speed, report.Tag = &reading.Account, reading.Speed, l.Lease.Tag
+	report.Offer = l.offerToLeave()
 	reply, err := l.space.Session.Call(ctx, &wire.Request{Op: wire.OpPing, Space: reading.Space, Pattern: l.jobs.Encoded, Body: wire.Append(nil, &report)})
 	var advice bill.Advice
 	if err == nil && len(reply.Body) > 0 && wire.Decode(reply.Body, &advice) == nil {
-		l.meter.Hear(advice, reply.Stamp)
+		if l.meter.Hear(advice, reply.Stamp); advice.MayLeave {
+			l.leaveIfAtEnd()
+		}
 	}
 	return cmp.Or(fromMillis(advice.PeriodMillis), usualPeriod)
 }

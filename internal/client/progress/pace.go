@@ -18,6 +18,8 @@ const (
 	restsForEachSave = 4
 	// A claim with a maximum age ends without warning, so it has at least this many periods.
 	periodsInMaxAge = 10
+	// A state that nobody waits for may linger at its node for a share of the period, within the bounds that nodes have a use for.
+	lingersInPeriod, shortestLinger, longestLinger = 8, 20 * time.Millisecond, 340 * time.Millisecond
 )
 
 // period returns the time between the requests for small states of a worker that has this age.

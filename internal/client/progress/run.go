@@ -177,6 +177,14 @@ func (r *Run) due() time.Duration {
 	return max(r.retryAt, r.pacer.due(r.waiting.size))
 }
 
+// linger returns how long the node may keep a small state that leaves now. Most of a save's cost is its round of consensus, which it then shares.
+func (r *Run) linger(now time.Duration) time.Duration {
+	if linger := min(r.pacer.limit(period(now))/lingersInPeriod, longestLinger); linger >= shortestLinger && !r.isHurried() {
+		return linger
+	}
+	return 0
+}
+
 func (r *Run) await(ctx context.Context, serial uint64, isFlush bool) error {
 	r.saver.mu.Lock()
 	defer r.saver.mu.Unlock()

@@ -182,6 +182,8 @@ func (s *Saver) sendRound() {
 	type request struct {
 		runs  []*Run
 		bytes int64
+		// linger is the least of its runs'.
+		linger time.Duration
 	}
 	now, requests := s.age(), map[Claim]request{}
 	s.isSet, s.lastRound = false, now
@@ -195,13 +197,16 @@ func (s *Saver) sendRound() {
 		shard := Claim{r.claim.Space, wire.ClaimID{Shard: r.claim.ID.Shard}}
 		q := requests[shard]
 		if len(q.runs) == limits.Saves || q.bytes+r.sending.size > limits.SavesBytes {
-			go s.send(q.runs)
+			go s.send(q.runs, q.linger)
 			q = request{}
 		}
-		requests[shard] = request{append(q.runs, r), q.bytes + r.sending.size}
+		if linger := r.linger(now); len(q.runs) == 0 || linger < q.linger {
+			q.linger = linger
+		}
+		requests[shard] = request{append(q.runs, r), q.bytes + r.sending.size, q.linger}
 	}
 	for _, q := range requests {
-		go s.send(q.runs)
+		go s.send(q.runs, q.linger)
 	}
 }
 
@@ -222,7 +227,7 @@ func (s *Saver) sendLarge(r *Run) {
 	if room.Release(size); err != nil {
 		s.hear([]*Run{r}, []error{err})
 	} else if d != nil {
-		s.send([]*Run{r})
+		s.send([]*Run{r}, 0)
 	}
 }
 
@@ -253,7 +258,7 @@ func (m *moving) Read(p []byte) (int, error) {
 }
 
 // send makes one request for runs of one shard.
-func (s *Saver) send(runs []*Run) {
+func (s *Saver) send(runs []*Run, linger time.Duration) {
 	saves := make([]wire.Save, len(runs))
 	for i, r := range runs {
 		d := r.sending
@@ -262,7 +267,7 @@ func (s *Saver) send(runs []*Run) {
 			saves[i].State = d.data
 		}
 	}
-	s.hear(runs, s.cluster.Save(runs[0].claim.Space, runs[0].claim.ID.Shard, saves))
+	s.hear(runs, s.cluster.Save(linger, runs[0].claim.Space, runs[0].claim.ID.Shard, saves))
 }
 
 // hear takes in what has become of the states that these runs were sending.

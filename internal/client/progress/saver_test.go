@@ -70,7 +70,7 @@ func (c *fakeCluster) Put(ctx context.Context, claim Claim, state io.ReadSeeker)
 	return &wire.Value{Hash: data}, err
 }
 
-func (c *fakeCluster) Save(_ uint64, _ uint32, saves []wire.Save) (errs []error) {
+func (c *fakeCluster) Save(_ time.Duration, _ uint64, _ uint32, saves []wire.Save) (errs []error) {
 	time.Sleep(c.latency)
 	c.with(func() {
 		c.requests++

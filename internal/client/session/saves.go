@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"time"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -11,7 +12,13 @@ import (
 // Save sends saves of one shard's claims, and returns an error for each. It is nil for a save that is confirmed.
 // Saves can also ride on any OpSettle, whose reply then answers them through [wire.Reply.SaveErr].
 func (s *Session) Save(ctx context.Context, space uint64, shard uint32, saves []wire.Save) []error {
-	reply, err := s.Call(ctx, &wire.Request{Op: wire.OpSettle, Space: space, Shard: shard, Saves: saves})
+	return s.SaveWithin(ctx, 0, space, shard, saves)
+}
+
+// SaveWithin is Save for states that their node may keep for so long, to store them with others.
+func (s *Session) SaveWithin(ctx context.Context, linger time.Duration, space uint64, shard uint32, saves []wire.Save) []error {
+	request := &wire.Request{Op: wire.OpSettle, Space: space, Shard: shard, Saves: saves, Linger: linger > 0, LingerMillis: uint32(linger.Milliseconds())}
+	reply, err := s.Call(ctx, request)
 	errs := make([]error, len(saves))
 	for i := range errs {
 		if errs[i] = err; err == nil {

@@ -73,6 +73,14 @@ type Speed struct {
 	SpanMillis uint64 `msg:"span_ms"`
 }
 
+// Offer is a loop's offer to leave. Until then, its idle slots can take the jobs of others that do.
+type Offer struct {
+	// Held counts its jobs now.
+	Held uint32 `msg:"held,omitempty"`
+	// IsLeaving is set once the offer has been taken.
+	IsLeaving bool `msg:"leaving,omitempty"`
+}
+
 // Advice answers a loop's report with what it cannot see for itself.
 type Advice struct {
 	// PeriodMillis is when the next report is due.
@@ -83,4 +91,6 @@ type Advice struct {
 	UsualMicros uint64 `msg:"usual_us,omitempty"`
 	// IsBusy says that some job of its space is running.
 	IsBusy bool `msg:"busy,omitempty"`
+	// MayLeave takes its Offer.
+	MayLeave bool `msg:"may_leave,omitempty"`
 }

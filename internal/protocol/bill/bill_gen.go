@@ -104,8 +104,8 @@ func (z *Account) Msgsize() (s int) {
 func (z *Advice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.TroubleMillis == 0 {
 		zb0001Len--
@@ -118,6 +118,10 @@ func (z *Advice) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.IsBusy == false {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.MayLeave == false {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -141,6 +145,11 @@ func (z *Advice) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "busy"
 			o = append(o, 0xa4, 0x62, 0x75, 0x73, 0x79)
 			o = msgp.AppendBool(o, z.IsBusy)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "may_leave"
+			o = append(o, 0xa9, 0x6d, 0x61, 0x79, 0x5f, 0x6c, 0x65, 0x61, 0x76, 0x65)
+			o = msgp.AppendBool(o, z.MayLeave)
 		}
 	}
 	return
@@ -188,6 +197,12 @@ func (z *Advice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsBusy")
 				return
 			}
+		case "may_leave":
+			z.MayLeave, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MayLeave")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -202,7 +217,89 @@ func (z *Advice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Advice) Msgsize() (s int) {
-	s = 1 + 10 + msgp.Uint64Size + 11 + msgp.Uint64Size + 9 + msgp.Uint64Size + 5 + msgp.BoolSize
+	s = 1 + 10 + msgp.Uint64Size + 11 + msgp.Uint64Size + 9 + msgp.Uint64Size + 5 + msgp.BoolSize + 10 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Offer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(2)
+	var zb0001Mask uint8 /* 2 bits */
+	_ = zb0001Mask
+	if z.Held == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x1
+	}
+	if z.IsLeaving == false {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		if (zb0001Mask & 0x1) == 0 { // if not omitted
+			// string "held"
+			o = append(o, 0xa4, 0x68, 0x65, 0x6c, 0x64)
+			o = msgp.AppendUint32(o, z.Held)
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "leaving"
+			o = append(o, 0xa7, 0x6c, 0x65, 0x61, 0x76, 0x69, 0x6e, 0x67)
+			o = msgp.AppendBool(o, z.IsLeaving)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "held":
+			z.Held, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Held")
+				return
+			}
+		case "leaving":
+			z.IsLeaving, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsLeaving")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Offer) Msgsize() (s int) {
+	s = 1 + 5 + msgp.Uint32Size + 8 + msgp.BoolSize
 	return
 }
 

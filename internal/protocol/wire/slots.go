@@ -25,4 +25,6 @@ type SlotReport struct {
 	// Error, in a last report, is what has ended the loop, and Host is where.
 	Error string `msg:"error,omitempty"`
 	Host  string `msg:"host,omitempty"`
+	// Offer is nil unless the loop has idle slots, and would leave before its campaign is done.
+	Offer *bill.Offer `msg:"offer,omitempty"`
 }

@@ -11,8 +11,8 @@ import (
 func (z *SlotReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.Slots == 0 {
 		zb0001Len--
@@ -53,6 +53,10 @@ func (z *SlotReport) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Host == "" {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.Offer == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -127,6 +131,19 @@ func (z *SlotReport) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "host"
 			o = append(o, 0xa4, 0x68, 0x6f, 0x73, 0x74)
 			o = msgp.AppendString(o, z.Host)
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "offer"
+			o = append(o, 0xa5, 0x6f, 0x66, 0x66, 0x65, 0x72)
+			if z.Offer == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Offer.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Offer")
+					return
+				}
+			}
 		}
 	}
 	return
@@ -238,6 +255,23 @@ func (z *SlotReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Host")
 				return
 			}
+		case "offer":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Offer = nil
+			} else {
+				if z.Offer == nil {
+					z.Offer = new(bill.Offer)
+				}
+				bts, err = z.Offer.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Offer")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -264,6 +298,11 @@ func (z *SlotReport) Msgsize() (s int) {
 	} else {
 		s += z.Speed.Msgsize()
 	}
-	s += 4 + msgp.StringPrefixSize + len(z.Tag) + 6 + msgp.StringPrefixSize + len(z.Error) + 5 + msgp.StringPrefixSize + len(z.Host)
+	s += 4 + msgp.StringPrefixSize + len(z.Tag) + 6 + msgp.StringPrefixSize + len(z.Error) + 5 + msgp.StringPrefixSize + len(z.Host) + 6
+	if z.Offer == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Offer.Msgsize()
+	}
 	return
 }

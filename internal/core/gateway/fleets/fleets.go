@@ -60,6 +60,10 @@ func New(g *kernel.Gateway) *Room {
 type fleet struct {
 	admin.Fleet
 	failedAt time.Duration
+	// reserves are by tag, since a bag may admit only some.
+	reserves map[string]reserve
+	// provenOpen is the open time of the proven loops, in provenSlots busy slots.
+	provenOpen, provenSlots int64
 }
 
 // loop is a loop's last report.
@@ -74,8 +78,8 @@ type loop struct {
 	// trouble is the room's at heardAt.
 	trouble time.Duration
 	// revisions counts the accounts that the gateway has made for it since.
-	revisions uint64
-	isPresent bool
+	revisions           uint64
+	isPresent, isFrozen bool
 }
 
 func (l *loop) add(change admin.SlotUse) {
@@ -85,14 +89,37 @@ func (l *loop) add(change admin.SlotUse) {
 	}
 }
 
+// isProven reports whether the loop has finished a job or saved one, which a machine that has always hung has not.
+func (l *loop) isProven() bool {
+	return l.Account != nil && l.Account.Times[bill.Finished]+l.Account.Times[bill.Saved] > 0
+}
+
+// count adds a loop's report to its sums, or with a sign of -1 takes it out.
+func (l *loop) count(sign int) {
+	if l.use == nil {
+		return
+	}
+	l.add(admin.SlotUse{Workers: int64(sign), Slots: float64(sign) * l.Slots, BusySlots: float64(sign) * l.Busy})
+	r := l.use.reserves[l.Tag]
+	if r.add(l, sign); r == (reserve{}) {
+		delete(l.use.reserves, l.Tag)
+	} else {
+		l.use.reserves[l.Tag] = r
+	}
+	if l.isProven() && !l.isFrozen {
+		l.use.provenOpen += int64(sign) * l.Account.Times[bill.Open]
+		l.use.provenSlots += int64(sign) * int64(math.Ceil(l.Busy))
+	}
+}
+
 // enter adds a loop to its sums, and leave takes it out.
 func (g *Room) enter(c *kernel.Client, l *loop) {
-	l.add(admin.SlotUse{Workers: 1, Slots: l.Slots, BusySlots: l.Busy})
+	l.count(1)
 	l.isPresent, g.loops[c], g.loopCount = true, append(g.loops[c], l), g.loopCount+1
 }
 
 func (g *Room) leave(l *loop) {
-	l.add(admin.SlotUse{Workers: -1, Slots: -l.Slots, BusySlots: -l.Busy})
+	l.count(-1)
 	l.isPresent, g.loopCount = false, g.loopCount-1
 }
 
@@ -106,7 +133,7 @@ func (g *Room) useOf(space uint64, pattern []byte) *fleet {
 		maps.DeleteFunc(g.uses, func(_ kernel.QueryKey, use *fleet) bool { return use.Workers == 0 })
 	}
 	if _, err := tuple.ParsePattern(pattern); err == nil && len(g.uses) < mostFleets {
-		g.uses[key] = &fleet{Fleet: admin.Fleet{Space: space, Pattern: []byte(key.Pattern)}}
+		g.uses[key] = &fleet{Fleet: admin.Fleet{Space: space, Pattern: []byte(key.Pattern)}, reserves: map[string]reserve{}}
 	}
 	return g.uses[key]
 }
@@ -147,6 +174,7 @@ func (g *Room) HearSlotReport(c *kernel.Client, r *wire.Request, answer func(bod
 		g.Later(postWait, release)
 		return
 	}
+	advice.MayLeave = l.dismissIfSpare()
 	g.enter(c, l)
 	g.Later(patienceFor(l.period), func() { g.freeze(l) })
 	if box := g.outboxFor(l); box != nil {
@@ -173,8 +201,9 @@ func (g *Room) affordablePeriod() time.Duration {
 // freeze takes a loop that is connected but silent for lost, with its runs. If it thaws, its next account puts that right.
 func (g *Room) freeze(l *loop) {
 	if l.isPresent {
-		l.add(admin.SlotUse{BusySlots: -l.Busy})
-		l.Busy = 0
+		l.count(-1)
+		l.Busy, l.Offer, l.isFrozen = 0, nil, true
+		l.count(1)
 		g.closeAccount(l, g.Env.Now()-l.heardAt)
 		g.Later(usualPeriod, func() { g.freeze(l) })
 	}
@@ -214,10 +243,26 @@ func (g *Room) closeAccount(l *loop, lasted time.Duration) *outbox {
 	} else if expected > 0 {
 		extend(t, expected*l.busyShare, expected*(1-l.busyShare))
 	}
-	t[bill.Machines], t[bill.Open] = t[bill.Machines]+t[bill.Open]+int64(late), 0
+	t[bill.Machines], t[bill.Open] = t[bill.Machines]+t[bill.Open], 0
+	if l.hasHung() {
+		t[bill.Slow], t[bill.Machines] = t[bill.Slow]+t[bill.Machines], 0
+	}
+	t[bill.Machines] += int64(late)
 	box.add(closed)
 	box.hurry()
 	return box
+}
+
+// hungFactor is how many times the usual open time shows that a machine has hung. A healthy slot has up to twice the usual if its jobs save by the clock.
+const hungFactor = 6
+
+// hasHung reports whether a loop's runs had gone for far longer than its fleet's without a save or a finish. Their time was lost before the machine went.
+func (l *loop) hasHung() bool {
+	if l.use == nil || l.use.provenOpen <= 0 || l.use.provenSlots <= 0 {
+		return false
+	}
+	unsaved := l.Account.Times[bill.Open] + l.Account.Times[bill.Machines] // A notice has made the second of the first.
+	return float64(unsaved) > hungFactor*l.Slots*float64(l.use.provenOpen)/float64(l.use.provenSlots)
 }
 
 // extend adds idle time, and busy time that it divides as that of the runs so far.

@@ -27,6 +27,8 @@ func noticeOf(ctx context.Context) <-chan struct{} { return shardline.Notice(ctx
 
 func secondCopies() []shardline.Option { return []shardline.Option{shardline.WithSecondCopies()} }
 
+func isNotNeeded(err error) bool { return errors.Is(err, shardline.ErrNotNeeded) }
+
 // reportedBill returns the cluster's own figures for a space, to set beside the benchmark's.
 func reportedBill(ctx context.Context, client *shardline.Client, space string) (bench.Report, error) {
 	spaces, err := client.Spaces(ctx)

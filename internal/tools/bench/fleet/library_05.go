@@ -21,3 +21,5 @@ func noticeOf(context.Context) <-chan struct{}  { return nil }
 func secondCopies() []shardline.Option          { return nil }
 
 func reportedBill(context.Context, *shardline.Client, string) (bench.Report, error) { return nil, nil }
+
+func isNotNeeded(error) bool { return false }

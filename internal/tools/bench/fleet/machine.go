@@ -117,7 +117,7 @@ func (m *machine) work() error {
 		options = append(options, shardline.UntilDone(), shardline.AllowParked(), shardline.After(loadingPattern))
 	}
 	err = client.Work(m.working, screen.JobPattern, m.handle, options...)
-	if errors.Is(err, errStopped) || errors.Is(err, shardline.ErrTimeout) && m.working.Err() != nil { // It was stopped before the campaign's end.
+	if errors.Is(err, errStopped) || isNotNeeded(err) || errors.Is(err, shardline.ErrTimeout) && m.working.Err() != nil { // It was stopped before the campaign's end.
 		return nil
 	}
 	return err

@@ -36,7 +36,7 @@ _SIGNAL_SPREAD_SECONDS = 1.0
 _CAUSES = {
     "emptied": "the space was emptied",
     "idle": "idle_timeout passed",
-    "drained": "stop_after passed or notice came",
+    "drained": "stop_after passed or notice came, or other workers had room for the last jobs",
     "limit": "the limit of jobs was reached",
 }
 _OUTCOMES = {
