@@ -21,7 +21,13 @@ func (c *Claim) Save(_ context.Context, state []byte) error {
 	if err != nil {
 		return err
 	}
-	return run.Save(progress.Bytes(bytes.Clone(state)))
+	const leastPause = 100 * time.Microsecond // A shorter one is not worth a look at the stack.
+	began := time.Now()
+	err = run.Save(progress.Bytes(bytes.Clone(state)))
+	if time.Since(began) >= leastPause && loop.HoldsUpHandler() {
+		run.NotePause(began)
+	}
+	return err
 }
 
 // SaveAndWait is [Claim.Save] that sends the state at once, and returns the cluster's refusal. Once it has returned nil,

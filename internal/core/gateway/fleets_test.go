@@ -112,3 +112,56 @@ func TestNothingIsPostedThatTheBillCannotTake(t *testing.T) {
 		r.expectNoCall()
 	}
 }
+
+func TestAMachineThatHadHungIsBookedAsSlowWhenItGoes(t *testing.T) {
+	for name, c := range map[string]struct{ had, want bill.Times }{
+		"it was healthy": {bill.Times{bill.Open: 2_000_000}, bill.Times{bill.Machines: 2_000_000}},
+		"it vanishes":    {bill.Times{bill.Open: 9_000_000}, bill.Times{bill.Slow: 9_000_000}},
+		"it had notice":  {bill.Times{bill.Machines: 9_000_000}, bill.Times{bill.Slow: 9_000_000}},
+	} {
+		r := newRig(t, wire.LatestVersion)
+		r.connect(1).reportSlots(oldLoop(1))
+		w, report := r.connect(2), oldLoop(1)
+		report.Account.ID, report.Account.Times = 8, c.had
+		w.reportSlots(report)
+		r.endTurn()
+		w.client.Close()
+		require.Equal(t, c.want, r.lastPosted().Times, name)
+	}
+}
+
+func TestOnlyTheLoopsThatAFleetCanSpareMayLeave(t *testing.T) {
+	const loops = 20
+	for name, c := range map[string]struct {
+		held   uint32
+		change func(*wire.SlotReport)
+		want   int
+	}{
+		"all are idle":              {0, func(*wire.SlotReport) {}, loops - 8},
+		"the rest must have room":   {2, func(*wire.SlotReport) {}, 5},
+		"over half are busy":        {3, func(*wire.SlotReport) {}, 0},
+		"none has finished a job":   {0, func(r *wire.SlotReport) { r.Account.Times = bill.Times{} }, 0},
+		"most have made no offer":   {0, func(r *wire.SlotReport) { r.Offer = map[bool]*bill.Offer{true: r.Offer}[r.Account.ID <= 9] }, 1},
+		"the others are going away": {0, func(r *wire.SlotReport) { r.Offer.IsLeaving = r.Offer.IsLeaving || r.Account.ID > 9 }, 1},
+	} {
+		r := newRig(t, wire.LatestVersion)
+		var workers [loops]*worker
+		dismissed := map[int]bool{}
+		for round := range 3 {
+			for i := range workers {
+				report := oldLoop(uint64(1 + round))
+				report.Account.ID, report.Busy, report.Offer = uint64(1+i), float64(c.held), &bill.Offer{Held: c.held, IsLeaving: dismissed[i]}
+				if c.change(&report); round == 0 {
+					workers[i], report.Offer = r.connect(uint64(1+i)), nil
+				}
+				workers[i].reportSlots(report)
+				var advice bill.Advice
+				require.NoError(t, wire.Decode(workers[i].expectReply().Body, &advice))
+				if advice.MayLeave {
+					dismissed[i] = true
+				}
+			}
+		}
+		require.Len(t, dismissed, c.want, name)
+	}
+}

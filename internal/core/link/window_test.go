@@ -209,6 +209,31 @@ func TestLoadsYieldToTheSmallRequestsOfOtherGateways(t *testing.T) {
 	require.Less(t, 4*inFlight(true), inFlight(false))
 }
 
+func TestLoadsYieldFurtherWhileTheyQueueForADisk(t *testing.T) {
+	inFlight := func(delayOf func(round int) time.Duration) (calls int) {
+		n := newNetwork(t)
+		n.connect()
+		n.b.hasSmallCalls = true
+		for round := range 12 {
+			for i := 0; n.a.HeldCalls() < 200; i++ {
+				n.a.out(fmt.Sprint("load", round, i), command.BulkBytes)
+			}
+			n.run()
+			served := n.b.served
+			n.b.served, calls = nil, len(served)
+			n.pass(delayOf(round))
+			n.b.answerFences(0)
+			for _, name := range served {
+				n.b.answer(name, "")
+			}
+			n.run()
+		}
+		return calls
+	}
+	require.Equal(t, 1, inFlight(func(round int) time.Duration { return time.Duration(min(round, 1)) * lateAfter / 2 }))
+	require.Greater(t, inFlight(func(int) time.Duration { return lateAfter / 2 }), 8, "the node is only far away")
+}
+
 func TestALateShardDoesNotHoldUpItsNodesOthers(t *testing.T) {
 	n := newFullNetwork(t)
 	n.b.OpenServer(shard+1, n.b)

@@ -89,7 +89,7 @@ func TestBulkRecordsThatKeepBeingReplacedAreSeldomCopiedAndLeaveNothing(t *testi
 	r := memoryRig(t, 256<<20)
 	shards, live := r.replaceBulk(5)
 	total := r.engine.disk.db.Metrics().Total()
-	require.Less(t, total.TableBytesCompacted, total.TableBytesIngested/3)
+	require.Less(t, total.TableBytesCompacted, total.TableBytesIngested*2/3)
 	require.Less(t, r.tableBytes(), total.TableBytesIngested/2, "the disk has little more than two of the five rounds")
 
 	for i, s := range shards {

@@ -70,6 +70,10 @@ func TestSavedProgress(t *testing.T) {
 		"saved jobs removed", "jobs requeued afresh")
 }
 
+func TestBills(t *testing.T) {
+	playSeeds(t, sim.RunBills, "billed loops that died", "late accounts")
+}
+
 func TestCappedBags(t *testing.T) {
 	playSeeds(t, sim.RunCaps, "tops of capped bags", "caps lifted", "parts closed", "settings abandoned")
 }

@@ -42,6 +42,7 @@ var Bugs = slices.Concat(
 	renewalBugs,
 	repairBugs,
 	saveBugs,
+	billBugs,
 	scheduleBugs,
 	secondCopyBugs,
 	settleBugs,
