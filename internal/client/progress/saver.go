@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/shardline/shardline/internal/client/values"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -21,8 +19,6 @@ import (
 const (
 	// retryPause follows a save that the cluster could not take yet.
 	retryPause = 500 * time.Millisecond
-	// putBytes bounds the pieces that a connection has in memory for one shard. A shard that is down holds up no other.
-	putBytes = 32 << 20
 	// warnEvery is how often refusals are logged.
 	warnEvery = time.Minute
 	// closeWait is how long a connection that is being closed waits for states of which nothing gets through.
@@ -47,8 +43,8 @@ type Saver struct {
 	mu     sync.Mutex
 	runs   map[Claim]*Run
 	serial uint64
-	// putRoom is what is left of putBytes, by shard.
-	putRoom map[uint32]*semaphore.Weighted
+	// putRoom is by shard.
+	putRoom map[uint32]*putRoom
 	// small has the runs with a small state waiting and none on its way. A round sends those that are due.
 	small map[*Run]struct{}
 	// nextRound is when alarm rings, if isSet.
@@ -60,7 +56,7 @@ type Saver struct {
 
 // NewSaver returns the saver of a connection that has just been made.
 func NewSaver(cluster Cluster) *Saver {
-	s := &Saver{cluster: cluster, born: time.Now(), putRoom: map[uint32]*semaphore.Weighted{}, runs: map[Claim]*Run{}, small: map[*Run]struct{}{}}
+	s := &Saver{cluster: cluster, born: time.Now(), putRoom: map[uint32]*putRoom{}, runs: map[Claim]*Run{}, small: map[*Run]struct{}{}}
 	s.alarm.Ring = s.sendRound
 	return s
 }
@@ -213,7 +209,11 @@ func (s *Saver) sendRound() {
 // sendLarge takes the run's newest state only when there is room to put it.
 func (s *Saver) sendLarge(r *Run) {
 	room, size := s.queueLarge(r)
-	if room == nil || room.Acquire(r.life, size) != nil {
+	if room == nil {
+		return
+	}
+	if room.free.Acquire(r.life, size) != nil {
+		s.leaveRoom(r, size, func() {})
 		return
 	}
 	s.mu.Lock()
@@ -221,10 +221,13 @@ func (s *Saver) sendLarge(r *Run) {
 	r.waiting, r.sending, r.pacer.sentAt = nil, d, s.age()
 	s.mu.Unlock()
 	var err error
-	if d != nil && !d.isSmall() {
-		d.value, err = s.cluster.Put(r.life, r.claim, &moving{d.reader(), r})
+	release := func() { room.free.Release(size) }
+	if began := time.Now(); d != nil && !d.isSmall() {
+		if d.value, err = s.cluster.Put(r.life, r.claim, &moving{d.reader(), r}); err == nil {
+			release = func() { room.release(size, time.Since(began)/time.Duration(max(d.size/size, 1))) }
+		}
 	}
-	if room.Release(size); err != nil {
+	if s.leaveRoom(r, size, release); err != nil {
 		s.hear([]*Run{r}, []error{err})
 	} else if d != nil {
 		s.send([]*Run{r}, 0)
@@ -232,7 +235,7 @@ func (s *Saver) sendLarge(r *Run) {
 }
 
 // queueLarge returns the room that a run's large state needs, or nil if none is due.
-func (s *Saver) queueLarge(r *Run) (room *semaphore.Weighted, size int64) {
+func (s *Saver) queueLarge(r *Run) (room *putRoom, size int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if r.waiting == nil || r.sending != nil || r.waiting.isSmall() || r.due() > s.age() {
@@ -240,10 +243,23 @@ func (s *Saver) queueLarge(r *Run) (room *semaphore.Weighted, size int64) {
 	}
 	r.sending = &draft{} // which keeps further alarms away
 	if room = s.putRoom[r.claim.ID.Shard]; room == nil {
-		room = semaphore.NewWeighted(putBytes)
+		room = newPutRoom()
 		s.putRoom[r.claim.ID.Shard] = room
 	}
-	return room, min(r.waiting.size, values.PiecesInFlight*limits.PieceBytes)
+	size = min(r.waiting.size, values.PiecesInFlight*limits.PieceBytes)
+	room.wanted += size
+	return room, size
+}
+
+// leaveRoom ends what queueLarge has begun. The last put takes its room with it, so that the next wave begins slowly too.
+func (s *Saver) leaveRoom(r *Run, size int64, release func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	release()
+	room := s.putRoom[r.claim.ID.Shard]
+	if room.wanted -= size; room.wanted == 0 {
+		delete(s.putRoom, r.claim.ID.Shard)
+	}
 }
 
 // moving notes that a put is getting on.

@@ -28,7 +28,11 @@ type fakeCluster struct {
 	refusal  error
 	states   map[uint64]wire.Save
 	requests int
-	logged   []string
+	// linger is that of the last request.
+	linger time.Duration
+	logged []string
+	// delayPut, unless it is nil, is the time that a put takes.
+	delayPut func()
 }
 
 func inBubble(t *testing.T, test func(t *testing.T, c *fakeCluster)) {
@@ -66,14 +70,17 @@ func (c *fakeCluster) Put(ctx context.Context, claim Claim, state io.ReadSeeker)
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
+	if c.delayPut != nil {
+		c.delayPut()
+	}
 	data, err := io.ReadAll(state)
 	return &wire.Value{Hash: data}, err
 }
 
-func (c *fakeCluster) Save(_ time.Duration, _ uint64, _ uint32, saves []wire.Save) (errs []error) {
+func (c *fakeCluster) Save(linger time.Duration, _ uint64, _ uint32, saves []wire.Save) (errs []error) {
 	time.Sleep(c.latency)
 	c.with(func() {
-		c.requests++
+		c.requests, c.linger = c.requests+1, linger
 		for _, save := range saves {
 			if errs = append(errs, c.refusal); save.Value != nil {
 				save.State = save.Value.Hash
@@ -178,7 +185,7 @@ func TestAClaimWithAMaximumAgeSavesWithinIt(t *testing.T) {
 
 func TestAShardThatIsDownHoldsUpNoOthersStatesAndNoClose(t *testing.T) {
 	inBubble(t, func(t *testing.T, c *fakeCluster) {
-		large := Bytes(bytes.Repeat([]byte("7 "), putBytes/8))
+		large := Bytes(bytes.Repeat([]byte("7 "), mostPutBytes/8))
 		for secret := range uint64(10) {
 			require.NoError(t, c.Run(Claim{ID: wire.ClaimID{Shard: downShard, Secret: secret}}, Start{At: time.Now()}).Save(large))
 		}
@@ -274,4 +281,39 @@ func TestALargeCopyLeavesNoFileBehind(t *testing.T) {
 	left, err := os.ReadDir(dir)
 	require.NoError(t, err)
 	require.Empty(t, left)
+}
+
+func TestAWaveOfLargeStatesGoesAFewAtATimeUnlessOnlyDistanceDelaysThem(t *testing.T) {
+	mostAtOnce := func(delayOf func(atOnce int) time.Duration) (most int) {
+		inBubble(t, func(t *testing.T, c *fakeCluster) {
+			atOnce, large := 0, Bytes(make([]byte, 2<<20))
+			c.delayPut = func() {
+				var delay time.Duration
+				c.with(func() { atOnce++; most, delay = max(most, atOnce), delayOf(atOnce) })
+				time.Sleep(delay)
+				c.with(func() { atOnce-- })
+			}
+			var saving sync.WaitGroup
+			for secret := range uint64(48) {
+				saving.Go(func() { require.NoError(t, c.begin(secret, Start{}).SaveAndWait(t.Context(), large)) })
+			}
+			saving.Wait()
+			require.Empty(t, c.putRoom)
+		})
+		return most
+	}
+	require.LessOrEqual(t, mostAtOnce(func(atOnce int) time.Duration { return time.Duration(atOnce) * time.Second }), 6)
+	require.Equal(t, 16, mostAtOnce(func(int) time.Duration { return 2 * time.Second }))
+}
+
+func TestOnlyAStateThatNobodyWaitsForMayLinger(t *testing.T) {
+	inBubble(t, func(t *testing.T, c *fakeCluster) {
+		time.Sleep(time.Hour)
+		r := c.begin(1, Start{})
+		require.NoError(t, r.Save(Bytes([]byte("1"))))
+		time.Sleep(time.Minute)
+		c.with(func() { require.Equal(t, longestLinger, c.linger) })
+		require.NoError(t, r.SaveAndWait(t.Context(), Bytes([]byte("2"))))
+		c.with(func() { require.Zero(t, c.linger) })
+	})
 }

@@ -51,33 +51,44 @@ func TestAPartialSnapshotOnlyRefersToOldBulkRecords(t *testing.T) {
 	}
 }
 
-// replaceBulk has four shards replace each of their records of 1 KB, roughly the oldest first, with a checkpoint after each eighth of them.
-// It returns those that are left.
-func (r *rig) replaceBulk(rounds int) (shards []*Shard, live [][]uint64) {
-	const groups, records, steps = 4, 4000, 8
-	random := rand.NewChaCha8([32]byte{})
-	for group := range uint32(groups) {
+// replaceBulk has two shards replace each of their values of four records, with a checkpoint after each tenth of them.
+// The oldest goes first, but now and then another does. It returns the first numbers of those that are left.
+func (r *rig) replaceBulk(rounds int) (shards []*Shard, live [2][]uint64) {
+	const values, steps = 100, 10
+	random, record := rand.New(rand.NewPCG(1, 2)), make([]byte, 64<<10)
+	for group := range uint32(len(live)) {
 		s, err := r.engine.Shard(10 + group)
 		require.NoError(r.tb, err)
-		shards, live = append(shards, s), append(live, nil)
+		shards = append(shards, s)
 	}
 	for step := range rounds * steps {
 		for i, s := range shards {
-			for range records / steps {
-				if step >= steps {
-					early := int(random.Uint64() % 100)
-					s.FreeBulk(1, live[i][early])
-					live[i] = slices.Delete(live[i], early, early+1)
+			for n := range values / steps {
+				if at := 0; step >= steps {
+					if n == 0 && step%3 == 0 {
+						at = random.IntN(values / 2)
+					}
+					freeValue(s, live[i][at])
+					live[i] = slices.Delete(live[i], at, at+1)
 				}
-				record := make([]byte, 1000)
-				_, _ = random.Read(record)
 				live[i] = append(live[i], s.AppendBulk(1, record))
+				for range valueRecords - 1 {
+					s.AppendBulk(1, record)
+				}
 			}
 		}
 		r.saveShards(shards)
-		r.pass(onceIdle / steps)
+		r.pass(3 * upkeepTicks)
 	}
 	return shards, live
+}
+
+const valueRecords = 4
+
+func freeValue(s *Shard, first uint64) {
+	for i := range uint64(valueRecords) {
+		s.FreeBulk(1, first+i)
+	}
 }
 
 func (r *rig) saveShards(shards []*Shard) {
@@ -87,18 +98,18 @@ func (r *rig) saveShards(shards []*Shard) {
 
 func TestBulkRecordsThatKeepBeingReplacedAreSeldomCopiedAndLeaveNothing(t *testing.T) {
 	r := memoryRig(t, 256<<20)
-	shards, live := r.replaceBulk(5)
+	shards, live := r.replaceBulk(4)
 	total := r.engine.disk.db.Metrics().Total()
-	require.Less(t, total.TableBytesCompacted, total.TableBytesIngested*2/3)
-	require.Less(t, r.tableBytes(), total.TableBytesIngested/2, "the disk has little more than two of the five rounds")
+	require.Less(t, total.TableBytesCompacted, total.TableBytesIngested/2)
+	require.Eventually(t, func() bool { return r.tableBytes() < total.TableBytesIngested*2/3 }, time.Minute, time.Millisecond, "the old rounds are kept")
 
 	for i, s := range shards {
 		for _, number := range live[i] {
-			s.FreeBulk(1, number)
+			freeValue(s, number)
 		}
 	}
 	r.saveShards(shards)
-	r.pass(3 * upkeepTicks)
+	r.pass(onceIdle + 3*upkeepTicks)
 	require.Zero(t, r.storedKeys(kindBulk))
-	require.Eventually(t, func() bool { return r.tableBytes() < 4*leastSweepBytes }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return r.tableBytes() < 2*leastSweepBytes }, time.Minute, time.Millisecond)
 }
