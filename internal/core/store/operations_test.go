@@ -292,9 +292,7 @@ func (w *world) useRecord(g int, r modelRecord) {
 	case 3:
 		w.checkRecords(g, r.space, r.key[:w.IntN(2)])
 	case 4:
-		if r.space != 0 { // That one is never dropped.
-			w.useBulk(g, r.space)
-		}
+		w.useBulk(g, r.space)
 	}
 	want, exists := m.records[r]
 	got, found := s.Get(r.space, r.key)

@@ -265,6 +265,11 @@ func (w *world) checkAtRest() {
 		for _, k := range w.models[g].keys() {
 			s.Remove(k, 0, math.MaxUint64, nil)
 		}
+		for r, value := range w.models[g].bulk {
+			if value != "" {
+				s.FreeBulk(r.space, lastNumber([]byte(r.key)))
+			}
+		}
 	}
 	w.engine.tuning.cacheBytes = 0
 	w.engine.Checkpoint(w.shards[:], make([][]byte, groups), func(err error) { require.NoError(w.t, err) })
