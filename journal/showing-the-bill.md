@@ -15,7 +15,7 @@ None of the rejected designs was built.
 | The shards add up the lengths of claims | They cannot see idle slots, and every job would pay. |
 | **Reports carry totals, and a shard keeps each loop's latest** | Chosen. Order and repeats do not matter, so there is no protocol to model. It costs a record for each loop, for a day. |
 
-It has no Spin model, and no workload in the simulation or the fault check. A test posts shuffled and repeated accounts across restarts instead.
+It has no Spin model, and no workload in the fault check. `TestBills` of the simulation posts late and repeated accounts while nodes fail.
 
 ## The gap to the benchmark
 

@@ -2,6 +2,8 @@
 
 [Saves and copies](saves-and-copies.md) settled who may save. This is how a shard keeps what they save.
 
+[Storing a save once](storing-saves-once.md) has since made each small state a new bulk record.
+
 ## The problem
 
 A million claims that each save 1 KB a minute may cost a quarter more than the seven cores that they keep busy, which is 105 µs a save over all replicas. They must not bloat memory or checkpoints. A state must also follow its job to another space, and outlive the space that it came from.
