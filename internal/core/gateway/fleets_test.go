@@ -140,6 +140,7 @@ func TestOnlyTheLoopsThatAFleetCanSpareMayLeave(t *testing.T) {
 		"all are idle":              {0, func(*wire.SlotReport) {}, loops - 8},
 		"the rest must have room":   {2, func(*wire.SlotReport) {}, 5},
 		"over half are busy":        {3, func(*wire.SlotReport) {}, 0},
+		"one has another tag":       {0, func(r *wire.SlotReport) { r.Tag = map[bool]string{true: "v2"}[r.Account.ID == 1] }, 0},
 		"none has finished a job":   {0, func(r *wire.SlotReport) { r.Account.Times = bill.Times{} }, 0},
 		"most have made no offer":   {0, func(r *wire.SlotReport) { r.Offer = map[bool]*bill.Offer{true: r.Offer}[r.Account.ID <= 9] }, 1},
 		"the others are going away": {0, func(r *wire.SlotReport) { r.Offer.IsLeaving = r.Offer.IsLeaving || r.Account.ID > 9 }, 1},

@@ -60,8 +60,7 @@ func New(g *kernel.Gateway) *Room {
 type fleet struct {
 	admin.Fleet
 	failedAt time.Duration
-	// reserves are by tag, since a bag may admit only some.
-	reserves map[string]reserve
+	reserve  reserve
 	// provenOpen is the open time of the proven loops, in provenSlots busy slots.
 	provenOpen, provenSlots int64
 }
@@ -100,12 +99,7 @@ func (l *loop) count(sign int) {
 		return
 	}
 	l.add(admin.SlotUse{Workers: int64(sign), Slots: float64(sign) * l.Slots, BusySlots: float64(sign) * l.Busy})
-	r := l.use.reserves[l.Tag]
-	if r.add(l, sign); r == (reserve{}) {
-		delete(l.use.reserves, l.Tag)
-	} else {
-		l.use.reserves[l.Tag] = r
-	}
+	l.use.reserve.add(l, sign)
 	if l.isProven() && !l.isFrozen {
 		l.use.provenOpen += int64(sign) * l.Account.Times[bill.Open]
 		l.use.provenSlots += int64(sign) * int64(math.Ceil(l.Busy))
@@ -133,7 +127,7 @@ func (g *Room) useOf(space uint64, pattern []byte) *fleet {
 		maps.DeleteFunc(g.uses, func(_ kernel.QueryKey, use *fleet) bool { return use.Workers == 0 })
 	}
 	if _, err := tuple.ParsePattern(pattern); err == nil && len(g.uses) < mostFleets {
-		g.uses[key] = &fleet{Fleet: admin.Fleet{Space: space, Pattern: []byte(key.Pattern)}, reserves: map[string]reserve{}}
+		g.uses[key] = &fleet{Fleet: admin.Fleet{Space: space, Pattern: []byte(key.Pattern)}}
 	}
 	return g.uses[key]
 }

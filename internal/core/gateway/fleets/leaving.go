@@ -35,7 +35,10 @@ func (l *loop) dismissIfSpare() bool {
 	if l.use == nil || l.Offer == nil || l.Offer.IsLeaving || !l.isProven() {
 		return false
 	}
-	held, r := float64(l.Offer.Held), l.use.reserves[l.Tag]
+	if tags := l.use.Tags; (len(tags) > 0 || l.Tag != "") && tags[l.Tag] != l.use.Workers { // A worker with another tag may be unable to resume its jobs.
+		return false
+	}
+	held, r := float64(l.Offer.Held), l.use.reserve
 	l.Offer.IsLeaving = 2*held <= l.Slots && r.stayers >= fewestStayers && busyPerIdle*(float64(r.idle)-held) >= l.use.BusySlots+held
 	return l.Offer.IsLeaving
 }
