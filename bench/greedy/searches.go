@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/shardline/shardline"
 )
 
@@ -61,7 +63,14 @@ func checkProbe(ctx context.Context, c *shardline.Client, loop int) error {
 func resultID(i int64) int64 { return i * 0x9e3779b97f4a7c1 }
 
 func writeResults(ctx context.Context, c *shardline.Client) error {
-	return write(ctx, c, *tuples, func(b *shardline.Batch, i int64) { b.Text("result").Int(resultID(i)).Float(float64(i)) })
+	var writers errgroup.Group
+	writers.SetLimit(16)
+	for first := int64(0); first < *tuples; first += batchTuples {
+		writers.Go(func() error {
+			return c.OutBatch(ctx, batchOf(first, func(b *shardline.Batch, i int64) { b.Text("result").Int(resultID(i)).Float(float64(i)) }))
+		})
+	}
+	return writers.Wait()
 }
 
 func checkLookUp(ctx context.Context, c *shardline.Client, _ int) error {

@@ -383,6 +383,9 @@ func (p *sharedProbe) pace(round probe.Round, ask func(index int)) probe.Pacer {
 	case p.key.mode == ForWork:
 		return g.FanOutWide(patternBytes, count, ask)
 	default:
+		if guided := p.locate(ask); guided != nil {
+			return guided
+		}
 		return g.FanOutPattern(patternBytes, count, ask)
 	}
 }

@@ -62,6 +62,11 @@ func (s Span) Covering(pattern *tuple.Pattern) Span {
 // IsDirected reports whether the pattern names one shard in a cluster of any size, and no bag of it is known to be wide.
 func (s Span) IsDirected() bool { return s.isDirected }
 
+// IsLookUp reports whether the pattern picks some of the tuples of one bag.
+func (s Span) IsLookUp() bool {
+	return s.bags != nil && s.bags.signature != nil && s.bags.pattern.Selective()
+}
+
 // Home is the shard of a directed pattern.
 func (s Span) Home() uint32 { return s.shards[0] }
 

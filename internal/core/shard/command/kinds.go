@@ -111,6 +111,7 @@ const (
 	KindReaders     Kind = 96
 	KindScanColumns Kind = 97
 	KindGlance      Kind = 208
+	KindLocate      Kind = 244
 	KindStandby     Kind = 100
 	KindCarry       Kind = 101
 	KindSpans       Kind = 102
@@ -224,6 +225,7 @@ var kinds = [Kinds]struct {
 	KindCount:       {empty: empty[Count], since: wire.Version1},
 	KindScanColumns: {empty: empty[ScanColumns], since: wire.Version4},
 	KindGlance:      {empty: empty[Glance], since: wire.Version6},
+	KindLocate:      {empty: empty[Locate], since: wire.Version6},
 	KindScan:        {empty: empty[Scan], since: wire.Version1},
 	KindCheckLeader: {empty: empty[CheckLeader], since: wire.Version1},
 	KindHome:        {empty: empty[Home], since: wire.Version1, cost: sized(Cost{Class: Plain, MayPark: true})},

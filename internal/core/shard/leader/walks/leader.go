@@ -55,6 +55,7 @@ var Handlers = kernel.Handlers[*Leader]{
 	command.KindGlance:        {Serve: (*Leader).Confirm, Confirmed: kernel.Typed((*Leader).glance)},
 	command.KindScanColumns:   {Serve: (*Leader).Confirm, Confirmed: kernel.Typed((*Leader).scanColumns)},
 	command.KindScan:          {Serve: (*Leader).Confirm, Confirmed: kernel.Typed((*Leader).scan)},
+	command.KindLocate:        {Serve: kernel.Typed((*Leader).locate)},
 	command.KindReaders:       {Serve: kernel.Typed((*Leader).serveReaders)},
 	command.KindOpenView:      {Applied: (*Leader).viewOpened},
 	command.KindDropView:      {Applied: (*Leader).viewDropped},
