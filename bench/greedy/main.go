@@ -29,6 +29,7 @@ var (
 	cpus     = flag.String("server-cpus", "", "the CPUs of the nodes, as taskset takes them")
 	port     = flag.Int("port", 0, "the first node's port, or 0 for free ones")
 	duration = flag.Duration("duration", 5*time.Second, "how long each load runs")
+	warmUp   = flag.Duration("warm-up", 0, "how much of that to leave out of the greedy clients' rate, as for building an index")
 	tuples   = flag.Int64("tuples", 1_000_000, "how many are searched, moved or drained, in whole batches of 10,000")
 	greedyAt = flag.String("be-greedy-at", "", "only run the greedy clients, at these addresses")
 )
@@ -73,11 +74,14 @@ func beGreedy(ctx context.Context, l load) error {
 			}()
 		}
 	}
+	time.Sleep(*warmUp)
+	done.Store(0)
+	counted := *duration - *warmUp
 	select {
 	case err := <-failed:
 		return err
-	case <-time.After(*duration):
-		fmt.Printf("%.0f", float64(done.Load())/duration.Seconds())
+	case <-time.After(counted):
+		fmt.Printf("%.0f", float64(done.Load())/counted.Seconds())
 		return nil
 	}
 }
@@ -104,7 +108,7 @@ func measure(ctx context.Context, l load) error {
 
 	electionsBefore, errBefore := localcluster.UnplannedElections(addrs)
 	var rate bytes.Buffer
-	greedy := exec.Command(os.Args[0], "-be-greedy-at", strings.Join(addrs, ","), "-duration", duration.String(), "-tuples", fmt.Sprint(*tuples), l.name)
+	greedy := exec.Command(os.Args[0], "-be-greedy-at", strings.Join(addrs, ","), "-duration", duration.String(), "-warm-up", warmUp.String(), "-tuples", fmt.Sprint(*tuples), l.name)
 	greedy.Stdout, greedy.Stderr = &rate, os.Stderr
 	if err := greedy.Start(); err != nil {
 		return err
