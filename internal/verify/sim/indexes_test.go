@@ -209,3 +209,34 @@ func (b *scoreTable) checkTop(request wire.Request) {
 		seen[id] = true
 	}
 }
+
+func TestALookUpInAWideBagAsksFewShards(t *testing.T) {
+	const shards, lookUps = 64, 200
+	_, err := perform(1, nil, func(s *simulation, task *world.Task) {
+		s.shape = shape{nodes: 3, replicas: 3, shards: shards, logBytes: 1 << 20, rebuildAfter: time.Hour}
+		s.startServers()
+		s.mend(task)
+		s.space = 1
+		w := &wideScript{s, task, s.newClientAt(s.servers[0])}
+		w.operator.must(task, wire.Request{Op: wire.OpSetBag, Pattern: keyedJob, Body: []byte(`{"width":"wide"}`)})
+		task.Sleep(5*time.Second, 5*time.Second)
+		for shard := range uint32(shards) {
+			w.operator.must(task, wire.Request{Op: wire.OpOut, Tuples: someJobs(100*int(shard), 100*int(shard+1)), Attempt: &wire.Attempt{Number: 1, Shard: shard}})
+		}
+		before := w.readsServed()
+		for i := range lookUps {
+			reply := w.operator.must(task, wire.Request{Op: wire.OpRdp, Pattern: encode("job", 31*i)})
+			require.Equal(t, encode("job", 31*i), reply.Tuples)
+		}
+		require.Less(t, w.readsServed()-before, uint64(lookUps*8))
+		require.Zero(t, w.operator.must(task, wire.Request{Op: wire.OpRdp, Pattern: encode("job", -1)}).Count)
+	})
+	require.NoError(t, err)
+}
+
+func (s *simulation) readsServed() (reads uint64) {
+	for _, v := range s.servers {
+		reads += v.node.Stats().Shards.Reads
+	}
+	return reads
+}

@@ -1,0 +1,46 @@
+# One index of sorted runs
+
+## The problem
+
+There were three indexes, and each failed somewhere.
+
+- **Minima and maxima** served ranges and `top`. On scattered values they rule out nothing, so every caller sifted the bag for itself: 20 `top`s a second among a million tuples. Only the leader had them. A `top` of a bag on disk waited dozens of times in a row, each time for a turn of a busy loop, and that broke the fault check's bound of 5 s.
+- **A hash table in memory** served bags of up to 262,144 tuples, at 84 bytes a key. The size was judged for each part of a wide bag, so a node's parts together overflowed the cache and were built again for ever (bug 1840).
+- **Postings in Pebble** served larger bags. A look-up in a wide bag still made 64 calls, each with a read off the loop.
+
+[Indexes](indexes.md) and [ranges](ranges.md) have their history.
+
+## The design
+
+An index is a list of runs, each of which has the sorted (key, place) entries of one stretch of the bag. The key is a hash of some fields, or the ordinal of one number. As before, an index only names candidates, so takes never touch it.
+
+- A run is cut into pages of 512 entries. For each page, memory keeps a **fence**: its keys, and the places that it names. Fences do what minima and maxima did for values that grow with time.
+- A search goes through the bag in order. In each run it takes the index with the fewest candidates, and scans or sifts if none has few.
+- `top` keeps its bands, and so its proof that replaced tuples are offered once. Only the cut is new: it comes from the runs, and holds about as many tuples as are asked for.
+- An entry that a search finds dead is marked, so taking the best again and again stays cheap. Merges in memory drop such entries.
+- Other cores build the runs, and all searches wait for the same round. The loop indexes only the last few tuples, and any small bag for a replica that is applying an update and cannot wait.
+- A twentieth of a node's memory is for all its large indexes. Past that, runs go to Pebble and pages leave memory, followers' first. No index is dropped for want of memory.
+- A hash's run has a Bloom filter of 13 bits an entry. A gateway asks each node once which parts may match (`Locate`), and watches those first. That is only the order of round one, so the probe's protocol and its model are unchanged.
+
+| Option | Verdict |
+|---|---|
+| Hash first in Pebble's key, as the postings had | Not kept. It gives one seek for any number of runs, but ordinals do not spread over partitions. A wide bag's part has few runs, and filters spare most of those. |
+| Walk the runs from the best end for `top`, as the review's prototype did | Not built. It needs its own rules for ties, waits and replaced tuples. |
+| Ordinals for look-ups by an int too | Not built. Digests have only hashes, so a bag of large tuples would have to be read. An order that exists does serve such look-ups. |
+| Cut the first `top`'s band from a sample, and build nothing | Not built. It needs several reads of the bag whenever the sample misleads. So a first `top` now waits for a sort, and followers build the order too. |
+| Let sifting return the candidates' tuples | Not built. It never warms the cache, so each repeated `top` would decode a thousand blocks. |
+
+FIGURES
+
+## What went wrong
+
+- Each write of a run first carried two range deletions, in case an earlier index had left keys. They brought on compactions, which a test that counts reads noticed only on a busy machine. A write now looks first.
+- With little memory, "caught up" asked for less lag than a follower ever built down to, so the leader never named its index to the others.
+- The fault check uses seven sets of fields and three orders, which is over the limit of eight for a bag. Hashes and orders now count apart.
+
+## What stands in the way
+
+- **A probe that finds nothing in a wide bag** still makes two calls for each part. Guesses cannot prove "none". One call for each node would have to carry both rounds of `core/probe`, with a model of its own.
+- Takes by value in a wide bag still ask every part for a reservation.
+- A `move` or `cancel` of a scattered 1% touches every block, whatever names the matches. They take no list of values yet.
+- A small bag of counters pays for several runs where it had one hash table.
