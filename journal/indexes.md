@@ -1,5 +1,7 @@
 # Indexes that build themselves
 
+[Sorted runs](sorted-runs.md) have since replaced the indexes that are described here.
+
 ## The problem
 
 A pattern such as `("result", 17, ?int, ?float)` must be answered within 5 ms among 2 billion tuples, present or absent,

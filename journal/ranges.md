@@ -1,5 +1,7 @@
 # Ranges and the best N
 
+[Sorted runs](sorted-runs.md) have since replaced the indexes that are described here.
+
 ## The problem
 
 Finding the scores below -9, or the best ten, meant sending every result to the client. Ranges had to work in every pattern with all five promises,

@@ -30,7 +30,23 @@ An index is a list of runs, each of which has the sorted (key, place) entries of
 | Cut the first `top`'s band from a sample, and build nothing | Not built. It needs several reads of the bag whenever the sample misleads. So a first `top` now waits for a sort, and followers build the order too. |
 | Let sifting return the candidates' tuples | Not built. It never warms the cache, so each repeated `top` would decode a thousand blocks. |
 
-FIGURES
+## Figures
+
+`bench/greedy` on a quiet machine, with three nodes on four cores, alternating with b61b6347. Each cell has the lowest and the highest of three runs of 4 to 8 s, after a warm-up. Every answer was checked. Other such clusters ran on other cores. The old ranges were probably still building their index in these short runs: the review measured 1,600 and 26,600 to 42,400 probes in 25 s.
+
+| A second | Before | After | Target |
+|---|--:|--:|--:|
+| `top` of 1,000 among a million, wide | 11 to 21 | 440 to 479 | 600 |
+| Among 990,000, narrow | 13 to 16 | 680 to 1,085 | |
+| Range probes that find nothing, wide | 325 to 384 | 2,317 to 3,178 | 15,000 |
+| Narrow | 1,895 to 3,684 | 77,750 to 112,805 | |
+| Look-ups by 64 callers among 900,000, narrow | 36,288 to 43,917 | 32,890 to 39,038 | 30,000 |
+| Among 3 million, wide | 2,505 to 2,990 | 7,931 to 13,113 | 30,000 |
+| Among 14 million | 92 to 104 | 8,716 to 14,195 | 30,000 |
+
+Three runs with 100 million gave no figure within their 75 s, which included a load by one writer. The runs, the filters and `Locate` were timed only together. Small requests beside the `top`s and the wide probes now wait longer, while far more of those are served: a p99 of 42 to 63 ms against 19 to 23, and 144 to 197 ms against 24 to 47.
+
+On a busy machine, and before the filters, updating one of 5,000 counters took 5.4 to 7.5 µs against 3.5, and one of 200,000 took 14 µs against 18.
 
 ## What went wrong
 
@@ -41,6 +57,7 @@ FIGURES
 ## What stands in the way
 
 - **A probe that finds nothing in a wide bag** still makes two calls for each part. Guesses cannot prove "none". One call for each node would have to carry both rounds of `core/probe`, with a model of its own.
+- A wide look-up makes three guesses and at least one watch, in two round trips, where a narrow one makes one call. It was not profiled on quiet cores.
 - Takes by value in a wide bag still ask every part for a reservation.
 - A `move` or `cancel` of a scattered 1% touches every block, whatever names the matches. They take no list of values yet.
 - A small bag of counters pays for several runs where it had one hash table.

@@ -63,6 +63,11 @@ var rangeBugs = []Bug{
 		test:  goTest{"./internal/verify/sim", "TestIndexesAgreeWithAScan", "an index"},
 	},
 	{
+		Name:  "look-up-asks-every-part",
+		edits: []edit{{"internal/core/store/locate.go", "return !hasNone", "return true || hasNone"}},
+		test:  goTest{"./internal/verify/sim", "TestALookUpInAWideBagAsksFewShards", "is not less than"},
+	},
+	{
 		Name:  "entry-dies-with-a-mismatch",
 		edits: []edit{{"internal/core/store/candidates.go", " && f.missed == missed && ", " && "}},
 		test:  goTest{storeTests, "TestAgainstModel", "Not equal"},
