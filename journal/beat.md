@@ -1,5 +1,7 @@
 # Fewer wake-ups: the beat, and what a busy node does instead
 
+[Rounds](rounds.md) have since replaced the beat.
+
 Three nodes on 12 CPUs and the load on 10 others. Most runs were on a shared machine, in windows of 3 to 5 s, so counts are firm, CPU times
 are good to about a tenth, and tails say little. Figures marked *quiet* are from a machine with nothing else on it. Later work is in [front-half.md](front-half.md).
 
