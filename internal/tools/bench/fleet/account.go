@@ -2,6 +2,8 @@ package fleet
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -51,6 +53,11 @@ type run struct {
 	Saved, Confirmed, ConfirmedAt time.Duration
 	// handedOn is the part of its work that the job's counted run descends from.
 	handedOn time.Duration
+}
+
+func (r run) String() string {
+	return fmt.Sprintf("(%s on %s machine %d from %.1f to %.1f s, after a wait of %.1f s; restored: %t, at %v; saved %v, confirmed %v)",
+		fateNames[r.Fate], healthNames[r.Health], r.Machine, r.Start.Seconds(), r.End.Seconds(), r.Waited.Seconds(), r.IsRestored, r.From.At, r.Saved, r.Confirmed)
 }
 
 // due is when the run ends, unless it is cut short or paused again.
@@ -230,7 +237,8 @@ func (a *account) addRun(r run) {
 
 // settle books the open runs, and checks the states that they began from. If a job has results that no machine heard
 // confirmed, its last complete run counts.
-func (a *account) settle(hasUnconfirmedResults func(job int64) bool) (err error) {
+func (a *account) settle(hasUnconfirmedResults func(job int64) bool) error {
+	var wrongs []error
 	for job, runs := range a.open {
 		slices.SortFunc(runs, func(a, b run) int { return cmp.Compare(b.Start, a.Start) })
 		counted := slices.IndexFunc(runs, func(r run) bool { return r.Fate == stored })
@@ -242,13 +250,15 @@ func (a *account) settle(hasUnconfirmedResults func(job int64) bool) (err error)
 		if counted >= 0 && a.sites[0].covers(runs[counted].End) {
 			creditSaves(runs, &runs[counted])
 		}
-		err = cmp.Or(err, checkResumes(runs))
+		if wrong := checkResumes(runs); wrong != nil && len(wrongs) < loggedErrors {
+			wrongs = append(wrongs, fmt.Errorf("%w; its runs, newest first: %v", wrong, runs))
+		}
 		for _, r := range runs {
 			a.book(r)
 		}
 	}
 	clear(a.open)
-	return err
+	return errors.Join(wrongs...)
 }
 
 func (a *account) book(r run) {

@@ -321,7 +321,11 @@ func (t *trial) hear(n *news) error {
 	defer t.mu.Unlock()
 	longest := &t.longestWaits[min(int(max(t.now(), 0)/t.Interval), len(t.longestWaits)-1)]
 	*longest = max(*longest, n.LongestWait)
-	t.failedRestores += n.FailedRestores
+	for _, text := range n.FailedRestores {
+		if t.failedRestores++; t.failedRestores <= loggedErrors {
+			t.logf("%.1f s: a job could not fetch its state: %s", t.now().Seconds(), text)
+		}
+	}
 	for _, text := range n.WorkerErrors {
 		if t.workerErrors++; t.workerErrors <= loggedErrors {
 			t.logf("%.1f s: a worker ended: %s", t.now().Seconds(), text)

@@ -53,8 +53,8 @@ type news struct {
 	Lives        []paidLife
 	LongestWait  time.Duration
 	WorkerErrors []string
-	// FailedRestores counts the runs that could not fetch their states.
-	FailedRestores int
+	// FailedRestores says why runs could not fetch their states.
+	FailedRestores []string
 	// Failure is a wrong answer, or a fault of the simulation.
 	Failure string
 	// Busy is how many slots are running jobs, and On how many machines are paid for.

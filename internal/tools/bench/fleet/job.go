@@ -76,7 +76,7 @@ func (j *savingJob) restore(ctx, powered context.Context) bool {
 	j.Paused = h.now() - j.Start
 	if err != nil {
 		if ctx.Err() == nil && powered.Err() == nil && !errors.Is(err, shardline.ErrClaimLost) {
-			h.note(func(n *news) { n.FailedRestores++ })
+			h.note(func(n *news) { n.FailedRestores = append(n.FailedRestores, err.Error()) })
 		}
 		return false
 	}
