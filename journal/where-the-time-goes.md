@@ -77,3 +77,57 @@ The waits for a next job include those for a second copy, long after the bag was
 3. **The last 25 s of the bag are the servers' hardest.** Once fewer jobs wait than are claimed, settles rise from 28,000 to 86,000 a second, and claims from 12 to 9,700, for the same number of jobs. As the bag empties, a settle takes 541 ms, thousands of calls are held back, and the collectors' takes fall to a third. The results of 700,000 jobs were collected only after second 205. In another run, the busiest node spent 19% of its time ordering reservations (`match.offersAhead`).
 
 The boot, the preemptions and the killed server cost about 6 s a slot together, and sick machines 3 s. If the other 57 minutes of an hour lost nothing, 118 s would still be 3.2%, so **the mark of 2% is missed.**
+
+## The other marks
+
+These runs had b61b6347 or e3aae845, which differ only by an unused field, and six servers unless a row says otherwise. All passed their audits, except where the table says so.
+
+| Mark | Run | Result | Verdict |
+|---|---|---|---|
+| 150 MB/s of saves, with a neighbour's p99 under 250 ms | 3,000 slots saved 2 MB every 40 s, twice. The first run has no audit, since the benchmark could not yet remove jobs with saves. | The rate held. The p99 of the neighbour's `out` was 326 ms, and then 4,325 ms. The disks wrote about 2.6 GB a second, or six times their logs, and compactions took a quarter of the servers' time. | Missed |
+| 12 GB within one notice | 5,976 of 20,000 slots got 30 s of notice, and saved 2 MB each. | Only 1,349 resumed, though about 9 GB of pieces were stored. A put's first and last steps waited 9 and 13 s behind the pieces of others. The neighbour's p99 was 2.0 s. | Missed |
+| Restarting every server costs under 1 s a slot | A million slots, with a SIGTERM and a start every 15 s | Slots idled for 1.65 s each in those 100 s, which began before the boot had quite settled. A stop took 1 to 5 s, and a start 2 to 6 s. | Missed |
+| The simulations lose under 5% | All 20,000 slots and 48 h, compressed 160 times, with states of 12,500 bytes and a killed server | 8.7%: `idle` 2.3, `end` 2.0, `killed` 1.9, `sick` 1.1, `saving` 0.9 and `stopped` 0.4. The reported bill was 2.0 points higher. | Missed |
+| The bundles, likewise | A million slots and 90 min of work, compressed 10 times, with states of 100 bytes and a killed server | Slots idled for 0.2 to 2.3% until the bag ran low, but the campaign had not ended 670 s after it was empty. **[The audit failed.](#the-audit-that-failed)** | Missed |
+
+The simulations' 442,000 jobs were too few to widen their bag, so one shard had them all, with their small states. Three servers wrote 400 to 500 MB a second each, and three wrote nothing. Settles took up to 2 s, which stands for five minutes. Real states of 2 MB are spread over the shards, so compression made this worse.
+
+### Three replicas or five
+
+The runs with half a million slots had 100 s of work, jobs of at most 30 s, 30% preempted and a killed server. Those with a million are the table's run. Each pair had the same machines.
+
+| Slots | Replicas | Lost a slot, s | Of that before the bag was empty | Server cores | Busiest loop, % | Disks, MB/s | A finish's median and p99, ms |
+|--:|--:|--:|--:|--:|--:|--:|---|
+| 500,000 | 3 | 38.1 | 3.8 | 7.6 | 75 | 82 | 228, 1,393 |
+| | 5 | 37.2 | 4.3 | 9.6 | 92 | 133 | 218, 1,458 |
+| 1,000,000 | 3 | 118 | 9.6 | 12.0 | 95 | 150 | 324, 2,245 |
+| | 5 | 116 | 47 | 15.7 | 97 | 676 | 872, 26,345 |
+
+On other machines, three replicas and half a million slots lost 44.1 s. While the servers have room, five replicas cost the fleet nothing, and the servers a quarter more processor time and 60% more writing.
+With a million slots, five saturated six servers. The collectors then got only 4 of 14 million jobs in time, so the results went to disk, which kept the servers saturated. The totals are equal only because that run's last jobs were luckier. So five are affordable as a default if the sizing guide allows them about a third more servers.
+
+## Until it breaks
+
+These had a million slots, jobs of 10 s and at most 30 s, second copies and no sick machines, unless a row says otherwise. All passed their audits.
+
+| Run | Work, s | Took, s | Lost a slot, s | What happened |
+|---|--:|--:|--:|---|
+| Servers held to two cores and 2 GiB, with the tunnels on other cores | 60 | 98 | 32 | It held. They used 8.7 cores, against 12 with eight each. |
+| 80% of the machines go at once, half without notice | 100 | 157 | 43 | It held. The fleet was 98% busy 10 s after the replacements began to boot. |
+| Lengths with a sigma of 2, up to 90 s | 80 | 163 | 77 | It held. The end lasted one longest job, and was 95% of the loss. |
+| All six servers lose power for 10 to 15 s at the peak | 120 | 185 | 58 | The outage cost 32 s a slot. The fleet was busy only 35 s after the restart, since 16,000 clients came back while logs were replayed, and leaders were elected some 55 times. |
+| Three zones, 30 to 60 ms apart | 100 | 238 | 132 | Slots idled for 5 to 15% in steady work, and 272 workers ended with an error. Then the home shard, whose machine was 59% stolen, needed 100 s for its last finishes. |
+| Three million slots with jobs of 20 s, on ten servers | 100 | **Over 400** | Over 286 | Slots idled for 7 to 18% in steady work, with the loops and the load computers full. Then the home shard served about 300 settles a second, which waited for up to 200 s. |
+
+**What breaks first is the bag's home shard, at the end.**
+
+1. A bag widens only at a million tuples, so its home keeps over a million jobs, or seven times a part's share of the table's run. It gets that many more claims, results and saves.
+2. Collectors visited the shards in turn, and one reply is bounded. So the home's results piled up from the start, to 17 million while the other nodes had under 0.3 million, and were taken only once the others were dry. That is the cause of the late results.
+3. Once slots are idle, each gateway looks for stragglers by walking all of a shard's claims. With zones, three million slots and the bundles alike, that took 30% of the home node's processor time. That was 62% of its loop in the bundles, and 75% with three million. Its finishes then wait, so its claims stay many and look late.
+
+### The audit that failed
+
+In the bundles, a job began from nothing at second 801, although a state of 6 s had been confirmed for it at second 782. All results were right, and counted once. The home shard had a third of the jobs, and had been overloaded for six minutes, with finishes of up to 360 s. 3,172 runs failed to fetch their states.
+
+**This is not traced.** It fits a holder whose claim arrived minutes late, after a second copy had started and saved. Such a holder begins from the save that its claim named, or fails to fetch it, and can no longer save. That would lose nothing, but is against the letter of the guarantee.
+It also fits the dropping of a state before a job's last try, after two failed fetches. That would be a real loss of progress. A try to show the first with a frozen worker failed, since such a worker was given no job. The audit now prints all the runs of such a job.
