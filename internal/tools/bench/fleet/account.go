@@ -251,7 +251,7 @@ func (a *account) settle(hasUnconfirmedResults func(job int64) bool) error {
 			creditSaves(runs, &runs[counted])
 		}
 		if wrong := checkResumes(runs); wrong != nil && len(wrongs) < loggedErrors {
-			wrongs = append(wrongs, fmt.Errorf("%w; its runs, newest first: %v", wrong, runs))
+			wrongs = append(wrongs, wrong)
 		}
 		for _, r := range runs {
 			a.book(r)

@@ -61,11 +61,12 @@ func checkResumes(runs []run) error {
 		for _, other := range runs {
 			isKnown = isKnown || other.ID == r.From.Run && r.From.At <= other.Saved
 			if r.IsRestored && other.ConfirmedAt < r.Start && other.Confirmed > r.From.At {
-				return fmt.Errorf("job %d began from %v of its work at %v, but a state of %v had been confirmed at %v", r.Job, r.From.At, r.Start, other.Confirmed, other.ConfirmedAt)
+				return fmt.Errorf("job %d began from %v of its work at %v, but a state of %v had been confirmed at %v; its runs: %v",
+					r.Job, r.From.At, r.Start, other.Confirmed, other.ConfirmedAt, runs)
 			}
 		}
 		if !isKnown {
-			return fmt.Errorf("job %d resumed from a state of %v that no run had saved", r.Job, r.From.At)
+			return fmt.Errorf("job %d resumed from a state of %v that no run had saved; its runs: %v", r.Job, r.From.At, runs)
 		}
 	}
 	return nil
