@@ -130,4 +130,40 @@ These had a million slots, jobs of 10 s and at most 30 s, second copies and no s
 In the bundles, a job began from nothing at second 801, although a state of 6 s had been confirmed for it at second 782. All results were right, and counted once. The home shard had a third of the jobs, and had been overloaded for six minutes, with finishes of up to 360 s. 3,172 runs failed to fetch their states.
 
 **This is not traced.** It fits a holder whose claim arrived minutes late, after a second copy had started and saved. Such a holder begins from the save that its claim named, or fails to fetch it, and can no longer save. That would lose nothing, but is against the letter of the guarantee.
-It also fits the dropping of a state before a job's last try, after two failed fetches. That would be a real loss of progress. A try to show the first with a frozen worker failed, since such a worker was given no job. The audit now prints all the runs of such a job.
+It also fits the dropping of a state before a job's last try, after two failed fetches. That would be a real loss of progress.
+
+A second run, compressed 20 times, offered over 300,000 saves a second. The cluster collapsed, and was out of its owner's reach for up to 32 s at a time. **Its audit failed in the same way,** 1.7 s after a confirmed save, and so never checked the results. No fetch had failed there, which speaks against the second cause. A try to show the first with a frozen worker failed, since such a worker was given no job. The audit now prints all the runs of such a job.
+
+## After the first changes
+
+The table's run was repeated on other machines with 1f8d5e43. That has the rounds, faster handshakes, collectors that favour a backlog, and a better choice of workers for copies. It passed its audit.
+
+| | b61b6347 | 1f8d5e43 |
+|---|--:|--:|
+| Lost a slot, s | 118 | **142** |
+| Of that before the bag was empty | 9.6 | 12.4 |
+| The last machine had connected, s | 16.2 | 12.4 |
+| Half, 90% and the last had ended, s | 195, 208, 272 | 195, 208, **297** |
+| Jobs whose results were missing at second 200 | 723,475 | 3,254 |
+| From the last result to the last exit, s | 2.1 | 0.6 |
+| Server cores in steady work, and the busiest loop's share in % | 12.0, 95 | 10.8, 83 |
+| Stolen from the servers then, % | 13 | 21 |
+
+The late results are cured, and the boot and the exit are faster. **The end is not, and it decides the total.** About twenty jobs again held the whole fleet, this time for 70 s. One pair cannot say whether that is worse or only unluckier.
+
+The large saves were repeated with 0c1288b0, which stores them once and sends a wave's states a few at a time. Both runs passed their audits.
+
+| | Before | 0c1288b0 |
+|---|--:|--:|
+| At 150 MB/s: the neighbour's p99, ms | 326 and 4,325 | **204** |
+| Each disk's writes, MB/s | 310 to 525 | 148 to 168 |
+| In the wave: runs that resumed | 1,349 of 5,976 | 3,586 of 5,928 |
+| The neighbour's p99, s | 2.0 | **33** |
+
+So the sustained mark is met in one run, and the wave's is still missed. The second wave had other machines, of which two servers were 43 and 61% stolen, and only two load computers.
+
+## What stands in the way
+
+- Idle machines stay for the last few jobs, and a copy on a sick machine is replaced late. That is over 90% of the docking's loss.
+- The home shard keeps a million jobs, and surveys for stragglers can take most of its loop.
+- A restart under a full fleet is slow, whether of one server or of all.
