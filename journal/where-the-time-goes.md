@@ -129,10 +129,20 @@ These had a million slots, jobs of 10 s and at most 30 s, second copies and no s
 
 In the bundles, a job began from nothing at second 801, although a state of 6 s had been confirmed for it at second 782. All results were right, and counted once. The home shard had a third of the jobs, and had been overloaded for six minutes, with finishes of up to 360 s. 3,172 runs failed to fetch their states.
 
-**This is not traced.** It fits a holder whose claim arrived minutes late, after a second copy had started and saved. Such a holder begins from the save that its claim named, or fails to fetch it, and can no longer save. That would lose nothing, but is against the letter of the guarantee.
+That run kept no record of the job. It fits a holder whose claim arrived minutes late, after a second copy had started and saved. Such a holder begins from the save that its claim named, or fails to fetch it, and can no longer save. That would lose nothing, but is against the letter of the guarantee.
 It also fits the dropping of a state before a job's last try, after two failed fetches. That would be a real loss of progress.
 
 A second run, compressed 20 times, offered over 300,000 saves a second. The cluster collapsed, and was out of its owner's reach for up to 32 s at a time. **Its audit failed in the same way,** 1.7 s after a confirmed save, and so never checked the results. No fetch had failed there, which speaks against the second cause. A try to show the first with a frozen worker failed, since such a worker was given no job. The audit now prints all the runs of such a job.
+
+It then showed on three cores, in the second of two tries with different flags:
+
+```sh
+shardline bench fleet --campaign bundles --compress 240 --slots 50000 --work 20s --duration 45s --save-every 100ms --state-bytes 100 \
+  --freeze-leader --fault-at 2s --restart-after 9s --timeout 40s
+```
+
+One run began at 30.7 s, had a save confirmed at 32.6 s, and was stored at 36.8 s. The other began from nothing at 36.0 s, after its slot had waited for 34 s, and saved nothing. So there the late run was the stale one, and no progress was lost.
+That the two large runs had the same cause is inferred. **It is open as bug 2520, and has no case yet.** Either a run must not start on a claim that has been lost or overtaken, or the guarantee and the audit must count from when its claim was made. The audit is unchanged.
 
 ## After the first changes
 
