@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -43,6 +45,25 @@ func TestGroupsThatFillAQuotaAreAllDecidedSoon(t *testing.T) {
 		}
 	}
 	require.EqualValues(t, 20, stored)
+}
+
+func TestGroupsThatFillAQuotaAreDecidedWhileTheCatalogKeepsChanging(t *testing.T) {
+	w := newLimitedRig(t)
+	state := catalog.State{Shards: 3, ClusterVersion: wire.Version5, Version: w.view.Version, Spaces: []catalog.Space{{ID: space, Name: "limited", MaxBytes: 10_000}}}
+	for id, began := uint64(1), w.now; ; id++ {
+		answer := w.start(0, w.request(groupOf(id, 500)))
+		for answer.Outcome.Status == command.Undecided {
+			require.Less(t, w.now-began, 3*time.Second, "at group %d", id)
+			state.Version++
+			w.view = topology.NewView(new(state))
+			w.pass(20 * time.Millisecond)
+		}
+		if answer.Outcome.Status != command.Done {
+			require.Equal(t, command.Refused, answer.Outcome.Status)
+			require.EqualValues(t, 21, id)
+			return
+		}
+	}
 }
 
 func TestGroupsThatPassThroughASpaceDoNotStarveALargeWrite(t *testing.T) {

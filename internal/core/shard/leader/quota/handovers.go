@@ -30,6 +30,10 @@ type receiver struct {
 	arrivedBytes int64
 	call         *link.Call
 	askedAt      time.Duration
+	// askedBytes and askedCatalog are the question, which is repeated until the answer is yes. A receiver books for
+	// a version of the catalog a little after it has come, so it would never catch up with one that keeps changing.
+	askedBytes   int64
+	askedCatalog uint64
 }
 
 type batch struct {
@@ -107,10 +111,12 @@ func (a *Allowance) handOver() {
 		if r.arrivedBytes == 0 || r.call != nil || !mayHoldUpWrites && l.Now()-r.askedAt < l.scaled(bookEvery) {
 			continue
 		}
-		bytes := r.arrivedBytes
-		r.askedAt, r.call = l.Now(), l.Links.Call(r.shard, &command.Measure{Catalog: l.catalog}, func(answer *command.Answer) {
+		if r.askedBytes == 0 || r.askedCatalog == 0 {
+			r.askedBytes, r.askedCatalog = r.arrivedBytes, l.catalog
+		}
+		r.askedAt, r.call = l.Now(), l.Links.Call(r.shard, &command.Measure{Catalog: r.askedCatalog}, func(answer *command.Answer) {
 			if r.call = nil; saysBooked(answer, a.space) {
-				r.arrivedBytes, a.confirmedBytes = r.arrivedBytes-bytes, a.confirmedBytes+bytes
+				r.arrivedBytes, a.confirmedBytes, r.askedBytes = r.arrivedBytes-r.askedBytes, a.confirmedBytes+r.askedBytes, 0
 				l.isDue = l.isDue || a.sentBytes > a.aheadBytes()
 			}
 		})
