@@ -30,7 +30,11 @@ func (o *spaceDrop) Start() {
 		o.Fail(err)
 		return
 	}
-	o.AfterSync(func() { o.endSpace(target) })
+	if _, isKnown := o.Gateway.Cluster.View().SpaceByID(target.ID); isKnown { // Each step copes with a space that has ended since.
+		o.endSpace(target)
+	} else {
+		o.AfterSync(func() { o.endSpace(target) })
+	}
 }
 
 // endSpace takes the three steps for one ID. If an empty retired that ID first, a drop goes on
