@@ -145,7 +145,10 @@ func TestTopAndRangesInADeepBag(t *testing.T) {
 				require.Equal(t, bestOf(all, top), itemsOf(r.do(top)))
 			}
 		}
-		// Taking the lowest scores leaves minima that are no longer reached.
+		// Few tuples of each band match this top, so it needs several.
+		few := &command.Top{Query: queryOf(encode("a", ints.Lt(1000), tuple.Int)), Field: 2, Max: 10}
+		require.Equal(t, bestOf(slices.DeleteFunc(slices.Clone(all), func(it item) bool { return it.key >= 1000 }), few), itemsOf(r.do(few)))
+		// Taking the lowest scores leaves entries whose tuples have gone.
 		low := encode("a", tuple.Int, ints.Lt(10+10*round))
 		isHigh := func(it item) bool { return it.serial >= int64(10+10*round) }
 		want := slices.DeleteFunc(slices.Clone(all), isHigh)

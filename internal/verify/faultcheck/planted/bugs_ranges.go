@@ -34,7 +34,7 @@ var rangeBugs = []Bug{
 	},
 	{
 		Name:  "top-ends-after-one-band",
-		edits: []edit{{"internal/core/shard/leader/walks/top.go", "= band, rest, bandGrowth", "= band, tuple.NoNumber, bandGrowth"}},
+		edits: []edit{{"internal/core/shard/leader/walks/top.go", "= band, rest, bandGrowth", "= band, rest.Intersect(tuple.NoNumber), bandGrowth"}},
 		test:  goTest{leaderTests, "TestTopAndRangesInADeepBag", "Not equal"},
 	},
 	{
