@@ -9,8 +9,7 @@ import pytest
 
 import shardline
 from shardline import errors
-from shardline._jobs import retry
-from shardline._transport import wire
+from shardline._transport import retry, wire
 from support import ROOT, eventually
 
 JOB = ("job", int)

@@ -8,19 +8,13 @@ then it applies the change to that, and stores the result.
 from __future__ import annotations
 
 from collections.abc import Sequence
-from typing import NamedTuple
 
 from ._requests.fields import encode_pattern, encode_tuple
+from ._requests.operations import Update as Update
 from ._transport import wire
 from .errors import Invalid
 
 Fields = Sequence[object]
-
-
-class Update(NamedTuple):
-    """An encoded change. It can be used any number of times."""
-
-    message: wire.Message
 
 
 def add(pattern: Fields, field: int, delta: float, *, initial: Fields | None = None) -> Update:

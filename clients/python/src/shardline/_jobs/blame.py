@@ -3,14 +3,13 @@
 from __future__ import annotations
 
 import signal
-import socket
 
 from .._transport import wire
+from .._transport.reasons import CAUSE_BYTES, clip, with_host
 from ..errors import Closed, DiskFull, LoopError, OutcomeUnknown, Overloaded, Unavailable
 
 # The cluster's own troubles, which must not park a good job.
 TROUBLES = (DiskFull, OutcomeUnknown, Overloaded, Unavailable)
-_CAUSE_BYTES = 1000
 # The statuses with which a signal handler usually exits.
 _CLEAN_EXITS = (None, 0, *(128 + number for number in (signal.SIGINT, signal.SIGTERM)))
 
@@ -53,16 +52,8 @@ def describe(error: BaseException, skipped_frames: int = 0, names_host: bool = T
         summary = f"{type(error).__name__}: {error}"
     except Exception:
         summary = cause[-1].strip()
-    heading = with_host(summary) if names_host else clip(summary, _CAUSE_BYTES)
+    heading = with_host(summary) if names_host else clip(summary, CAUSE_BYTES)
     trace = "".join(lines[: -len(cause)] if lines[-len(cause) :] == cause else lines).rstrip()
     room = wire.MAX_ERROR_BYTES - len(heading.encode()) - 1
     ending = trace.encode(errors="replace")[-room:].decode(errors="ignore")
     return f"{heading}\n{ending}".rstrip()
-
-
-def with_host(cause: str) -> str:
-    return clip(f"{clip(cause, _CAUSE_BYTES)}\non host {socket.gethostname()}")
-
-
-def clip(reason: object, size: int = wire.MAX_ERROR_BYTES) -> str:
-    return str(reason).encode(errors="replace")[:size].decode(errors="ignore")

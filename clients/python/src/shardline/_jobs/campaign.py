@@ -15,6 +15,7 @@ from .._requests.fields import as_fields, encode_pattern
 from .._requests.operations import Counts, Fields, new_call
 from .._transport import wire
 from .._transport.call import Call, Steps, ignore, millis, seconds
+from .._transport.retry import LONGEST_PAUSE, WAITS, insist_on
 from .._transport.wire import Message
 from ..errors import (
     Invalid,
@@ -29,7 +30,6 @@ from ..errors import (
 from . import claims, survey, verdict
 from .claims import Claimed
 from .reads import Reads
-from .retry import LONGEST_PAUSE, WAITS, insist_on
 
 FIRST_JOB_SECONDS = 30.0
 COUNT_SECONDS = 5.0

@@ -23,6 +23,8 @@ from .._saves import LAST_SAVE_SECONDS
 from .._transport import lifecycle, wire
 from .._transport.call import Call, Steps, T, ignore, seconds
 from .._transport.lifecycle import Client
+from .._transport.reasons import clip
+from .._transport.retry import DROPS_JOB, LONGEST_PAUSE, WAITS, Doubt, insist, insist_on
 from .._transport.wire import ClaimID, Message
 from .._values import new_transfer
 from ..errors import (
@@ -46,7 +48,6 @@ from .health import Verdict
 from .process_jobs import neighbours
 from .reads import Answer, Reads
 from .results import Results
-from .retry import DROPS_JOB, LONGEST_PAUSE, WAITS, Doubt, insist, insist_on
 
 if TYPE_CHECKING:
     from .._saves.direct import Saves
@@ -477,7 +478,7 @@ class BaseJob(Results):
 
     def _fail(self, reason: object, name: str | None, delay: float = 0) -> Call[bool]:
         request = self._request(wire.FAIL)
-        request["error"] = blame.clip(reason)
+        request["error"] = clip(reason)
         return self._give_back(request, name, delay)
 
     def _give_back(self, request: Message, name: str | None, delay: float) -> Call[bool]:

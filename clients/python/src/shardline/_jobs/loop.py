@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 
 from .._transport import lifecycle
 from .._transport.call import Call, Steps
+from .._transport.retry import insist_on
 from .._transport.wire import CLAIM, ClaimID, Message
 from ..errors import ClaimLost, Timeout, WorkerFailing
 from . import claims
@@ -19,7 +20,6 @@ from .health import Verdict
 from .judge import Judge
 from .pool_failures import Comebacks
 from .process_jobs import neighbours
-from .retry import insist_on
 
 Job = TypeVar("Job", bound=BaseJob)
 

@@ -15,9 +15,9 @@ from .._requests.fields import Tuple, as_fields, decode_all, encode_pattern
 from .._requests.operations import Fields
 from .._transport import wire
 from .._transport.call import Call, Steps, T
+from .._transport.retry import insist
 from ..errors import Invalid, TooLarge
 from . import kept
-from .retry import insist
 
 # Older reads are made again, so that a job starts before they are 2 s old.
 _FRESH_SECONDS = 1.5

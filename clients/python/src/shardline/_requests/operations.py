@@ -15,7 +15,6 @@ from .._transport import wire
 from .._transport.call import Call, Steps, ignore, millis, seconds
 from .._transport.wire import Message
 from ..errors import Invalid, InvalidField, TooLarge, VersionMismatch
-from ..updates import Update
 from . import schedule as _schedule
 from .fields import ANY, Tuple, decode_tuples, encode_pattern, encode_tuple, refuse_frame
 from .progress import Progress
@@ -44,6 +43,12 @@ class Counts(_States):
 
     delayed = 0
     """The part of `claimed` that is tuples which are not due yet."""
+
+
+class Update(NamedTuple):
+    """An encoded change. It can be used any number of times."""
+
+    message: Message
 
 
 class Updated(NamedTuple):

@@ -6,12 +6,12 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from .._jobs.blame import with_host
-from .._jobs.retry import WAITS
 from .._log import warn
 from . import wire
 from .call import Call, ignore
 from .clock import Clock
+from .reasons import with_host
+from .retry import WAITS
 from .wire import ClaimID, Message
 
 SPARE_SECONDS = 0.1

@@ -7,9 +7,9 @@ from collections.abc import Iterable, Iterator, Sequence
 from itertools import repeat
 from typing import Any, NoReturn, overload
 
-from .._jobs import blame
 from .._requests.fields import INT_BITS, encode_checked, encode_tuple, lists_values
 from .._transport import lifecycle
+from .._transport.reasons import clip
 from .._transport.wire import Message
 from ..errors import Invalid
 from .job import InSlot, WorkJob
@@ -139,7 +139,7 @@ class WorkBatch(Sequence[BatchJob], InSlot):
         for index, job in list(self._jobs.items()):
             own = n + 1 + index
             if job._failure is not None:
-                yield {"type": "fail", "n": own, "error": blame.clip(job._failure)}
+                yield {"type": "fail", "n": own, "error": clip(job._failure)}
             elif job._has_written():
                 yield {"type": "done", "n": own, "outs": job._tuples, "updates": job._updates}
 

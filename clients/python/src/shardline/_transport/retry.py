@@ -11,7 +11,6 @@ import time
 from collections.abc import Callable
 
 from .._log import warn
-from .._transport.call import Call, Steps, T
 from ..errors import (
     ClaimLost,
     Closed,
@@ -30,6 +29,7 @@ from ..errors import (
     Unavailable,
     WrongTag,
 )
+from .call import Call, Steps, T
 
 # Repeating is safe even if the request has run: a claim ends only once, and one that nobody has
 # runs out.
