@@ -40,6 +40,9 @@ Three nodes on 12 of 32 cores, with three alternated runs of each build. The can
 
 On six separate machines, the rounds without the renewals took 108 µs a job in one audited run, with 27,000 settles and 1,850 syncs a second. Those workers allowed only 20 ms, so the rounds alone gain nothing that shows.
 
+**With [the renewals](renewed-stock.md), one steady run on the 32 cores took 28 µs a job,** which misses the target. Each second had 11,800 settles, 1,250 entries, 1,280 syncs and 5,250 turns.
+That is still eight syncs and 35 turns for each node in each step, so a step's work does not travel as one batch. The next thing to try is a leader that gathers a step's commands before it proposes them.
+
 The worker loops' runs differ mostly by their host. The lists of finished values that commit 73e86f35 had lengthened no longer exist, and the best run is at release 0.4's 1,028,000. The target of 1,500,000 is missed.
 
 ## What failed
