@@ -2,9 +2,11 @@ package test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -166,4 +168,33 @@ func TestABatchBesideSteering(t *testing.T) {
 	tries, err := owner.Slowest(s.ctx, intJobs, 10)
 	require.NoError(t, err)
 	require.Len(t, tries, 2, "the records of an emptied space go with it")
+}
+
+func TestJobsThatSayLaterLoseNoTryAndBreakNoWorker(t *testing.T) {
+	const jobs, rounds = 40, 7
+	for _, isBatch := range []bool{false, true} {
+		t.Run(fmt.Sprint("batches=", isBatch), func(t *testing.T) {
+			s := newSpace(t, nil)
+			require.NoError(t, s.OutMany(s.ctx, manyJobs(jobs)))
+			var runs [jobs]atomic.Int32
+			handle := func(_ context.Context, job sl.Tuple) (sl.Effects, error) {
+				if runs[job.Int(1)].Add(1) <= rounds {
+					return effectsOf(job), fmt.Errorf("the service said 429: %w", sl.Later(0))
+				}
+				return effectsOf(job), nil
+			}
+			pattern, options := sl.Pattern{"job", sl.Int}, []sl.Option{sl.WithSlots(3), sl.WithTries(1), sl.UntilDone()}
+			if isBatch {
+				require.NoError(t, s.WorkBatches(s.ctx, pattern, 8, func(ctx context.Context, batch []*sl.BatchJob) error {
+					for _, job := range batch {
+						job.Effects, job.Err = handle(ctx, job.Tuple)
+					}
+					return nil
+				}, append(options, sl.WithBatchWait(0))...))
+			} else {
+				require.NoError(t, s.Work(s.ctx, pattern, handle, options...))
+			}
+			s.requireDoneOnce(jobs)
+		})
+	}
 }

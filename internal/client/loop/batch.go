@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/client/health"
 	"github.com/shardline/shardline/internal/client/losses"
@@ -234,8 +236,11 @@ func (b *batch) runPart(jobs []*claimed.Job) (verdict health.Verdict, err error)
 		case b.isChargeable(err) && b.split(jobs):
 			return verdict, nil
 		}
-		answers = []Answer{{Err: err}}
-	} else {
+		if answers = []Answer{{Err: err}}; IsLater(err) { // That is the answer of every job.
+			answers, err = slices.Repeat(answers, len(jobs)), nil
+		}
+	}
+	if err == nil {
 		for i := len(answers) - 1; i > 0; i-- { // The first job has had all the time.
 			b.meter.Book(&jobs[i].Run, bill.Failures)
 			jobs[i].Run = jobs[0].Run.Split(i + 1)
@@ -272,15 +277,24 @@ func (b *batch) setRepeatsAside(jobs []*claimed.Job, answers []Answer) (others [
 
 // endAnswered sees to the claims of the first jobs, which have answers. It waits for their endings if the slot stores first.
 func (b *batch) endAnswered(jobs []*claimed.Job, run jobRun, answers []Answer) (verdict health.Verdict, err error) {
+	var laters errgroup.Group // Each takes a round trip, and often all jobs say it.
+	laters.SetLimit(latersAtOnce)
 	for i, answer := range answers {
 		if !errors.Is(answer.Err, ErrNotStarted) {
 			b.judged++
+		}
+		if IsLater(answer.Err) {
+			laters.Go(func() error {
+				_, err := b.sayLater(jobs[i], answer.Err)
+				return err
+			})
+			continue
 		}
 		var own error
 		_, verdict, own = b.endRun(jobs[i], b.slot, run, answer.Results, answer.Err)
 		err = cmp.Or(err, own)
 	}
-	if b.storesFirst() {
+	if err = cmp.Or(err, laters.Wait()); b.storesFirst() {
 		_ = b.slot.awaitVisible(b.working, nil, false) // No job starts once that context has ended.
 	}
 	return verdict, err

@@ -557,6 +557,8 @@ func (l *loop) handlerFailed(claim *claimed.Job, slot int, run jobRun, cause err
 	_, aborted := errors.AsType[abortError](cause)
 	_, interrupted := errors.AsType[Interruption](cause)
 	switch {
+	case IsLater(cause):
+		return l.sayLater(claim, cause)
 	case claim.HasParted() && (wasStoppedForLoss(cause) || l.isChargeable(cause)):
 		return verdict, l.releaseOnStop(claim)
 	case wasStoppedForLoss(cause), l.isChargeable(cause) && l.wasTakenAway(claim, run):
@@ -584,5 +586,5 @@ func (l *loop) isChargeable(cause error) bool {
 	_, excused := errors.AsType[excusedError](cause)
 	_, interrupted := errors.AsType[Interruption](cause)
 	return !aborted && !excused && !interrupted && !wasStoppedForLoss(cause) && !errors.Is(cause, ErrNotStarted) &&
-		l.working.Err() == nil && !isClustersTrouble(cause)
+		l.working.Err() == nil && !isClustersTrouble(cause) && !IsLater(cause)
 }

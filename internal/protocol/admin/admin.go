@@ -188,6 +188,19 @@ type Bag struct {
 	Oldest []OverdueJob `json:"oldest,omitempty"`
 	// Longest are the oldest claims, while too few lengths are known to call any overdue.
 	Longest []OverdueJob `json:"longest,omitempty"`
+	// Later are the jobs that have said "later" most often, if they keep doing so.
+	Later []LaterJob `json:"later,omitempty"`
+}
+
+// ListedLater is how many of a bag's jobs are listed for saying "later".
+const ListedLater = 5
+
+// LaterJob is a job that keeps saying "later". Tuple is encoded, and is left out if it is large.
+type LaterJob struct {
+	Tuple []byte `json:"tuple,omitempty"`
+	Times uint32 `json:"times"`
+	// DueMillis is what is left of its last delay.
+	DueMillis uint64 `json:"due_ms"`
 }
 
 // Work is how a bag's jobs are being served.

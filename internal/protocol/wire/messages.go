@@ -223,6 +223,8 @@ type Request struct {
 	Interrupted bool `msg:"interrupted,omitempty"`
 	// Streak makes an OpRelease an EndPassOver, unless it is Interrupted. Versions below 3 ignore it.
 	Streak uint64 `msg:"streak,omitempty"`
+	// IsLater makes an OpRelease an EndLater, unless it is Interrupted or has a Streak. Versions below 6 ignore it.
+	IsLater bool `msg:"later,omitempty"`
 	// DelayMillis, in an OpRelease or OpFail, is as in a Group.
 	DelayMillis uint64 `msg:"delay_ms,omitempty"`
 	// Attempt is the last Reply.Offer that the client accepted.
@@ -291,6 +293,9 @@ const (
 	EndPassOver
 	// EndPark is EndFail for a job that would fail in the same way each time, and is parked at once. Only an OpFail asks for it.
 	EndPark
+	// EndLater is EndReturn for a job that has run, and has asked to run again after its delay. It counts in the job's
+	// Note.Laters. Only an OpRelease asks for it.
+	EndLater
 )
 
 // Group is claims that end together, or are refused together.
@@ -528,6 +533,8 @@ type Note struct {
 	Interruptions uint32 `msg:"interruptions,omitempty"`
 	// Preemptions counts those of the Failures that were deaths or interruptions, which the job's next save takes back.
 	Preemptions uint32 `msg:"preemptions,omitempty"`
+	// Laters counts the job's endings by EndLater.
+	Laters uint32 `msg:"laters,omitempty"`
 	// HasStartedOver says that the job's state has been dropped for its last try.
 	HasStartedOver bool `msg:"started_over,omitempty"`
 	// Streak and PassedOver are the Streak and Stamp of the last request that passed the job over.

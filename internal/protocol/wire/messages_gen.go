@@ -1180,8 +1180,8 @@ func (z *Lease) Msgsize() (s int) {
 func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(16)
-	var zb0001Mask uint16 /* 16 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.Index == 0 {
 		zb0001Len--
@@ -1203,45 +1203,49 @@ func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.HasStartedOver == false {
+	if z.Laters == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Streak == 0 {
+	if z.HasStartedOver == false {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.PassedOver == 0 {
+	if z.Streak == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Saved == nil {
+	if z.PassedOver == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Copies == 0 {
+	if z.Saved == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.IsSecondCopy == false {
+	if z.Copies == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Group == 0 {
+	if z.IsSecondCopy == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.GroupShard == 0 {
+	if z.Group == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.GroupSpace == 0 {
+	if z.GroupShard == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.AllowParked == false {
+	if z.GroupSpace == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000
+	}
+	if z.AllowParked == false {
+		zb0001Len--
+		zb0001Mask |= 0x10000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1277,21 +1281,26 @@ func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint32(o, z.Preemptions)
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "laters"
+			o = append(o, 0xa6, 0x6c, 0x61, 0x74, 0x65, 0x72, 0x73)
+			o = msgp.AppendUint32(o, z.Laters)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "started_over"
 			o = append(o, 0xac, 0x73, 0x74, 0x61, 0x72, 0x74, 0x65, 0x64, 0x5f, 0x6f, 0x76, 0x65, 0x72)
 			o = msgp.AppendBool(o, z.HasStartedOver)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "streak"
 			o = append(o, 0xa6, 0x73, 0x74, 0x72, 0x65, 0x61, 0x6b)
 			o = msgp.AppendUint64(o, z.Streak)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "passed_over"
 			o = append(o, 0xab, 0x70, 0x61, 0x73, 0x73, 0x65, 0x64, 0x5f, 0x6f, 0x76, 0x65, 0x72)
 			o = msgp.AppendUint64(o, z.PassedOver)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "saved"
 			o = append(o, 0xa5, 0x73, 0x61, 0x76, 0x65, 0x64)
 			if z.Saved == nil {
@@ -1304,32 +1313,32 @@ func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "cp"
 			o = append(o, 0xa2, 0x63, 0x70)
 			o = msgp.AppendUint32(o, z.Copies)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "second_copy"
 			o = append(o, 0xab, 0x73, 0x65, 0x63, 0x6f, 0x6e, 0x64, 0x5f, 0x63, 0x6f, 0x70, 0x79)
 			o = msgp.AppendBool(o, z.IsSecondCopy)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "g"
 			o = append(o, 0xa1, 0x67)
 			o = msgp.AppendUint64(o, z.Group)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "gs"
 			o = append(o, 0xa2, 0x67, 0x73)
 			o = msgp.AppendUint32(o, z.GroupShard)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "gn"
 			o = append(o, 0xa2, 0x67, 0x6e)
 			o = msgp.AppendUint64(o, z.GroupSpace)
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "gp"
 			o = append(o, 0xa2, 0x67, 0x70)
 			o = msgp.AppendBool(o, z.AllowParked)
@@ -1390,6 +1399,12 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Preemptions, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Preemptions")
+				return
+			}
+		case "laters":
+			z.Laters, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Laters")
 				return
 			}
 		case "started_over":
@@ -1477,7 +1492,7 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Note) Msgsize() (s int) {
-	s = 3 + 6 + msgp.Uint32Size + 9 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.Uint32Size + 14 + msgp.Uint32Size + 12 + msgp.Uint32Size + 13 + msgp.BoolSize + 7 + msgp.Uint64Size + 12 + msgp.Uint64Size + 6
+	s = 3 + 6 + msgp.Uint32Size + 9 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.Uint32Size + 14 + msgp.Uint32Size + 12 + msgp.Uint32Size + 7 + msgp.Uint32Size + 13 + msgp.BoolSize + 7 + msgp.Uint64Size + 12 + msgp.Uint64Size + 6
 	if z.Saved == nil {
 		s += msgp.NilSize
 	} else {
@@ -2920,8 +2935,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(57)
-	var zb0001Mask uint64 /* 57 bits */
+	zb0001Len := uint32(58)
+	var zb0001Mask uint64 /* 58 bits */
 	_ = zb0001Mask
 	if z.Stamp == 0 {
 		zb0001Len--
@@ -3071,73 +3086,77 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.DelayMillis == 0 {
+	if z.IsLater == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Attempt == nil {
+	if z.DelayMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Token == 0 {
+	if z.Attempt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Fresh == false {
+	if z.Token == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.Offers == false {
+	if z.Fresh == false {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.PatienceMillis == 0 {
+	if z.Offers == false {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.Cancel == false {
+	if z.PatienceMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
 	}
-	if z.Kept == 0 {
+	if z.Cancel == false {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
 	}
-	if z.Claims == nil {
+	if z.Kept == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000000
 	}
-	if z.Check == false {
+	if z.Claims == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000000
 	}
-	if z.Columns == false {
+	if z.Check == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000000
 	}
-	if z.Value == nil {
+	if z.Columns == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000000
 	}
-	if z.ForClaim == nil {
+	if z.Value == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000000
 	}
-	if z.Park == false {
+	if z.ForClaim == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000000
 	}
-	if z.ForJobs == false {
+	if z.Park == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000000
 	}
-	if z.OrWaiting == false {
+	if z.ForJobs == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000000
 	}
-	if z.Discard == false {
+	if z.OrWaiting == false {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000000
+	}
+	if z.Discard == false {
+		zb0001Len--
+		zb0001Mask |= 0x200000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3399,11 +3418,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.Streak)
 		}
 		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+			// string "later"
+			o = append(o, 0xa5, 0x6c, 0x61, 0x74, 0x65, 0x72)
+			o = msgp.AppendBool(o, z.IsLater)
+		}
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "delay_ms"
 			o = append(o, 0xa8, 0x64, 0x65, 0x6c, 0x61, 0x79, 0x5f, 0x6d, 0x73)
 			o = msgp.AppendUint64(o, z.DelayMillis)
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "attempt"
 			o = append(o, 0xa7, 0x61, 0x74, 0x74, 0x65, 0x6d, 0x70, 0x74)
 			if z.Attempt == nil {
@@ -3416,37 +3440,37 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Attempt.Reservation)
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "token"
 			o = append(o, 0xa5, 0x74, 0x6f, 0x6b, 0x65, 0x6e)
 			o = msgp.AppendUint64(o, z.Token)
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "fresh"
 			o = append(o, 0xa5, 0x66, 0x72, 0x65, 0x73, 0x68)
 			o = msgp.AppendBool(o, z.Fresh)
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "offers"
 			o = append(o, 0xa6, 0x6f, 0x66, 0x66, 0x65, 0x72, 0x73)
 			o = msgp.AppendBool(o, z.Offers)
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "patience_ms"
 			o = append(o, 0xab, 0x70, 0x61, 0x74, 0x69, 0x65, 0x6e, 0x63, 0x65, 0x5f, 0x6d, 0x73)
 			o = msgp.AppendUint32(o, z.PatienceMillis)
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "cancel"
 			o = append(o, 0xa6, 0x63, 0x61, 0x6e, 0x63, 0x65, 0x6c)
 			o = msgp.AppendBool(o, z.Cancel)
 		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "kept"
 			o = append(o, 0xa4, 0x6b, 0x65, 0x70, 0x74)
 			o = msgp.AppendUint32(o, z.Kept)
 		}
-		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
 			// string "claims"
 			o = append(o, 0xa6, 0x63, 0x6c, 0x61, 0x69, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
@@ -3457,17 +3481,17 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Claims[za0004].Secret)
 			}
 		}
-		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
 			// string "check"
 			o = append(o, 0xa5, 0x63, 0x68, 0x65, 0x63, 0x6b)
 			o = msgp.AppendBool(o, z.Check)
 		}
-		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
 			// string "columns"
 			o = append(o, 0xa7, 0x63, 0x6f, 0x6c, 0x75, 0x6d, 0x6e, 0x73)
 			o = msgp.AppendBool(o, z.Columns)
 		}
-		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
 			// string "value"
 			o = append(o, 0xa5, 0x76, 0x61, 0x6c, 0x75, 0x65)
 			if z.Value == nil {
@@ -3480,7 +3504,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000000) == 0 { // if not omitted
 			// string "for_claim"
 			o = append(o, 0xa9, 0x66, 0x6f, 0x72, 0x5f, 0x63, 0x6c, 0x61, 0x69, 0x6d)
 			if z.ForClaim == nil {
@@ -3492,22 +3516,22 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.ForClaim.Secret)
 			}
 		}
-		if (zb0001Mask & 0x20000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000000) == 0 { // if not omitted
 			// string "park"
 			o = append(o, 0xa4, 0x70, 0x61, 0x72, 0x6b)
 			o = msgp.AppendBool(o, z.Park)
 		}
-		if (zb0001Mask & 0x40000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000000) == 0 { // if not omitted
 			// string "for_jobs"
 			o = append(o, 0xa8, 0x66, 0x6f, 0x72, 0x5f, 0x6a, 0x6f, 0x62, 0x73)
 			o = msgp.AppendBool(o, z.ForJobs)
 		}
-		if (zb0001Mask & 0x80000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000000) == 0 { // if not omitted
 			// string "or_waiting"
 			o = append(o, 0xaa, 0x6f, 0x72, 0x5f, 0x77, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
 			o = msgp.AppendBool(o, z.OrWaiting)
 		}
-		if (zb0001Mask & 0x100000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000000) == 0 { // if not omitted
 			// string "discard"
 			o = append(o, 0xa7, 0x64, 0x69, 0x73, 0x63, 0x61, 0x72, 0x64)
 			o = msgp.AppendBool(o, z.Discard)
@@ -3892,6 +3916,12 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Streak")
 				return
 			}
+		case "later":
+			z.IsLater, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsLater")
+				return
+			}
 		case "delay_ms":
 			z.DelayMillis, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -4144,7 +4174,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint8Size
 	}
-	s += 14 + msgp.BoolSize + 12 + msgp.BoolSize + 7 + msgp.Uint64Size + 9 + msgp.Uint64Size + 8
+	s += 14 + msgp.BoolSize + 12 + msgp.BoolSize + 7 + msgp.Uint64Size + 6 + msgp.BoolSize + 9 + msgp.Uint64Size + 8
 	if z.Attempt == nil {
 		s += msgp.NilSize
 	} else {

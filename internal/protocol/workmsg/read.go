@@ -35,7 +35,7 @@ type Message struct {
 	// IsJSON is the encoding, which Outs, Updates and Patterns are still in.
 	IsJSON bool
 
-	Version, N, ProgramsPeakBytes, Size                    int64
+	Version, N, ProgramsPeakBytes, Size, DelayMillis       int64
 	Queue, Batch, Hold, Last, Finishes, Progress, Counting bool
 	More, Wait                                             bool
 	Error, Code, Key, Space, Claim                         string
@@ -92,6 +92,8 @@ func (m *Message) field(key []byte) any {
 		return &m.Claim
 	case "size":
 		return &m.Size
+	case "delay_ms":
+		return &m.DelayMillis
 	case "more":
 		return &m.More
 	case "wait":

@@ -175,6 +175,7 @@ type bag struct {
 	admin.Work
 	Oldest  []overdueJob `json:"oldest,omitempty"`
 	Longest []overdueJob `json:"longest,omitempty"`
+	Later   []laterJob   `json:"later,omitempty"`
 }
 
 type fleet struct {
@@ -250,7 +251,7 @@ func serveBags(x *exchange) error {
 		if at, ok := locate(b.Space, b.Pattern); ok {
 			reply.Named = append(reply.Named, bag{
 				at, b.Waiting, b.Claimed, b.Done, b.Parked, b.Removed - b.Moved, b.Dropped, b.Discarded, b.Written, b.Failed, b.Error,
-				b.Delayed, b.Work, appendPattern.overdueJobs(b.Oldest), appendPattern.overdueJobs(b.Longest),
+				b.Delayed, b.Work, appendPattern.overdueJobs(b.Oldest), appendPattern.overdueJobs(b.Longest), appendPattern.laterJobs(b.Later),
 			})
 		}
 	}

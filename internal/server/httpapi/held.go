@@ -55,6 +55,22 @@ func readTakenBack(m *members, r *wire.Request) {
 }
 
 // overdueJob replaces the encoded tuple of an admin.OverdueJob.
+type laterJob struct {
+	admin.LaterJob
+	Tuple json.RawMessage `json:"tuple,omitempty"`
+}
+
+func (p printer) laterJobs(jobs []admin.LaterJob) (printed []laterJob) {
+	for _, job := range jobs {
+		row := laterJob{LaterJob: job}
+		if job.Tuple != nil {
+			row.Tuple = p(nil, job.Tuple)
+		}
+		printed = append(printed, row)
+	}
+	return printed
+}
+
 type overdueJob struct {
 	admin.OverdueJob
 	Tuple json.RawMessage `json:"tuple,omitempty"`

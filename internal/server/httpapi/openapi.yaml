@@ -1135,6 +1135,16 @@ components:
         overdue: {type: integer, description: Jobs that have been claimed for far longer than the rest.}
         oldest: {type: array, maxItems: 5, items: {$ref: "#/components/schemas/OverdueJob"}}
         longest: {type: array, maxItems: 5, items: {$ref: "#/components/schemas/OverdueJob"}, description: "The oldest claims, while too few lengths are known to call any overdue."}
+        later:
+          type: array
+          maxItems: 5
+          description: The jobs that keep saying "later".
+          items:
+            type: object
+            properties:
+              tuple: {type: array, items: {}}
+              times: {type: integer}
+              due_ms: {type: integer, description: What is left of its last delay.}
         youngest_ms: {type: integer, description: About the age of the newest claim.}
         paused: {type: boolean, description: "Given while the bag is paused."}
         require_tag: {type: string, description: Only workers with this tag get its jobs.}

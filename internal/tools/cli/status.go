@@ -55,6 +55,12 @@ type bagReport struct {
 	Pattern jsonTuple       `json:"pattern"`
 	Oldest  []overdueReport `json:"oldest,omitempty"`
 	Longest []overdueReport `json:"longest,omitempty"`
+	Later   []laterReport   `json:"later,omitempty"`
+}
+
+type laterReport struct {
+	admin.LaterJob
+	Tuple jsonTuple `json:"tuple,omitempty"`
 }
 
 type overdueReport struct {
@@ -226,6 +232,9 @@ func (r *statusReport) addBags(bags admin.Bags, spaces []admin.Space) {
 		if name, ok := names[bag.Space]; ok {
 			row := bagReport{Bag: bag, Space: name, Pattern: bag.Pattern}
 			row.Oldest, row.Longest = reportJobs(bag.Oldest), reportJobs(bag.Longest)
+			for _, job := range bag.Later {
+				row.Later = append(row.Later, laterReport{job, job.Tuple})
+			}
 			r.Bags = append(r.Bags, row)
 		}
 	}

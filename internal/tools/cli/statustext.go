@@ -21,7 +21,7 @@ func (r *statusReport) text(since *statusReport) string {
 	unused := func(bag bagReport) bool { return bag.Waiting+bag.Claimed+bag.Done+bag.Parked == 0 }
 	if bags := slices.DeleteFunc(slices.Clone(r.Bags), unused); len(bags) > 0 {
 		sections = append(sections, r.bagsText(bags, since))
-		sections = slices.Concat(sections, workText(bags), overdueText(bags))
+		sections = slices.Concat(sections, workText(bags), overdueText(bags), latersText(bags))
 	}
 	sections = slices.Concat(sections, tagsText(r.Tags, r.Bags), billsText(r.Spaces), capsText(r.Bags))
 	var paused []string

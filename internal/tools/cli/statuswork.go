@@ -77,6 +77,24 @@ func overdueText(bags []bagReport) (sections []string) {
 		"\nThese have run far longer than the rest. 'shardline held' lists all claims, and can take them back." + advice}
 }
 
+// latersText returns a section on the jobs that keep saying "later", if there are any.
+func latersText(bags []bagReport) (sections []string) {
+	var rows []string
+	for _, bag := range bags {
+		for _, job := range bag.Later {
+			text := "a large tuple of " + notation.Text(bag.Pattern)
+			if job.Tuple != nil {
+				text = notation.Text(job.Tuple)
+			}
+			rows = append(rows, fmt.Sprintf("%s\t%s\t%d\t%s", bag.Space, tupleCell(text), job.Times, lengthText(job.DueMillis)))
+		}
+	}
+	if rows == nil {
+		return nil
+	}
+	return []string{table("SPACE\tKEEPS SAYING LATER\tTIMES\tDUE IN", rows) + "\nThat costs no try, so these jobs are never parked."}
+}
+
 func (b *bagReport) orMore(count uint64) string {
 	if b.AtLeast {
 		return fmt.Sprintf("%d or more", count)

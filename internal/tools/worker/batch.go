@@ -79,13 +79,13 @@ func (w *worker) awaitBatch(ctx context.Context, c *child, jobs []batchJob) (*wo
 			err = abort{m.Error, m.Code}
 		case m.N == n && m.Type == "rows":
 			err = addRows(jobs, m)
-		case m.N == n && (m.Type == "done" && m.Outs == nil && m.Updates == nil || m.Type == "fail" || m.Type == "release"):
+		case m.N == n && (m.Type == "done" && m.Outs == nil && m.Updates == nil || m.Type == "fail" || m.Type == "later" || m.Type == "release"):
 			c.answered, c.isLeaving = c.sent, m.Last
 			return m, nil
 		case m.N == n:
-			err = errors.New("a batch is answered by fail, release or a done without results; give those in rows, or for each job")
-		case m.N < n || m.N > c.sent || jobs[m.N-n-1].isAnswered || m.Type != "done" && m.Type != "fail":
-			err = fmt.Errorf("it sent %.40q for job %d; each of the jobs %d to %d may have one done or fail", m.Type, m.N, n+1, c.sent)
+			err = errors.New("a batch is answered by fail, later, release or a done without results; give those in rows, or for each job")
+		case m.N < n || m.N > c.sent || jobs[m.N-n-1].isAnswered || m.Type != "done" && m.Type != "fail" && m.Type != "later":
+			err = fmt.Errorf("it sent %.40q for job %d; each of the jobs %d to %d may have one done, fail or later", m.Type, m.N, n+1, c.sent)
 		default:
 			jobs[m.N-n-1].add(m)
 		}
@@ -98,6 +98,10 @@ func (w *worker) awaitBatch(ctx context.Context, c *child, jobs []batchJob) (*wo
 func (j *batchJob) add(m *workmsg.Message) {
 	if j.isAnswered = true; m.Type == "fail" {
 		j.failure = failureOf(m)
+		return
+	}
+	if m.Type == "later" {
+		j.failure = laterOfChild(m)
 		return
 	}
 	own := readAnswer(m)

@@ -149,6 +149,8 @@ func (w *worker) errorOf(s *slot, m *workmsg.Message) error {
 		return nil
 	case "fail":
 		return w.unlessNoticed(failureOf(m))
+	case "later":
+		return laterOfChild(m)
 	case "release":
 		return loop.Excuse(failureOf(m))
 	default:
@@ -190,7 +192,7 @@ func (s *slot) unqueue() {
 	s.child.Load().setQueued(0)
 }
 
-// awaitAnswer returns the done, fail, release or skip of job n.
+// awaitAnswer returns the done, fail, later, release or skip of job n.
 func (w *worker) awaitAnswer(ctx context.Context, s *slot, n int64) (*workmsg.Message, error) {
 	c, limit := s.child.Load(), w.clock.countDown(w.TimeLimit)
 	for {
@@ -212,8 +214,8 @@ func (w *worker) awaitAnswer(ctx context.Context, s *slot, n int64) (*workmsg.Me
 			return nil, err
 		case m.Type == "abort":
 			return nil, abort{m.Error, m.Code}
-		case m.Type != "done" && m.Type != "fail" && m.Type != "release" && m.Type != "skip":
-			return nil, fmt.Errorf("%.40q is no type of answer; use done, fail, release, skip or abort", m.Type)
+		case m.Type != "done" && m.Type != "fail" && m.Type != "later" && m.Type != "release" && m.Type != "skip":
+			return nil, fmt.Errorf("%.40q is no type of answer; use done, fail, later, release, skip or abort", m.Type)
 		case m.N != c.answered+1:
 			return nil, fmt.Errorf("it answered job %d when job %d was next; give each answer its job's n", m.N, c.answered+1)
 		case m.Type == "skip" && m.N == c.lastUnqueued && (!m.Last || m.N == 1):

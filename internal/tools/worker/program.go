@@ -131,6 +131,9 @@ func (w *worker) run(working context.Context) (made []shardline.Tuple, err error
 	if errors.Is(err, errNoticed) {
 		return nil, loop.Excuse(err)
 	}
+	if isTryLater(err) {
+		return nil, laterOfProgram(tail)
+	}
 	if err != nil {
 		return nil, &jobFailure{err, tail}
 	}

@@ -87,6 +87,10 @@ func (w *worker) log(r loop.Report) {
 	case loop.JobParked:
 		w.logf(r.Job, "try %d failed, and the job is parked: %s", r.Failures+1, cause)
 	case loop.JobReleased:
+		if loop.IsLater(r.Err) {
+			w.logf(r.Job, "%s", cause)
+			return
+		}
 		w.logf(r.Job, "handed back without counting a try, since the fault may not be the job's: %s", cause)
 	case loop.JobLost:
 		if strings.Contains(cause, errcode.Outrun) {

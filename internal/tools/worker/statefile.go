@@ -23,9 +23,6 @@ import (
 // startDirVariable has the worker's own working folder.
 const startDirVariable = "SHARDLINE_START_DIR="
 
-// exitTryLater is EX_TEMPFAIL, with which a program leaves its job to a later run.
-const exitTryLater = 75
-
 // CheckStateFiles cleans the names of the StateFiles, and refuses those that cannot work with the Command.
 func (c *Config) CheckStateFiles() error {
 	if len(c.StateFiles) == 0 {

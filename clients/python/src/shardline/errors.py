@@ -149,6 +149,26 @@ class Crashed(ShardlineError):
     code = "crashed"
 
 
+class Later(Exception):
+    """Raise this in a job to have it run again after so many seconds, at no cost of a try."""
+
+    def __init__(self, seconds: float = 10) -> None:
+        try:
+            self.seconds = float(seconds)  # The header Retry-After is text.
+        except (TypeError, ValueError):
+            self.seconds = -1
+        if not self.seconds >= 0:
+            raise Invalid(f"Later takes a number of seconds from 0 up, not {seconds!r}")
+        super().__init__(self.seconds)
+
+    def __str__(self) -> str:
+        return f"the job asked to run again in {self.seconds:g} s"
+
+    @property
+    def _millis(self) -> int:
+        return round(min(max(self.seconds, 0.1), 366 * 86400) * 1000)
+
+
 class LoopError(ShardlineError):
     """A loop or a wait ended although not every job is done. No node sends these."""
 

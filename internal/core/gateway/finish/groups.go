@@ -72,6 +72,9 @@ func (o *settle) checkLoneGroup(p *kernel.Preparer) error {
 	if lone.asked[0].Ending == wire.EndRelease && o.Streak != 0 {
 		lone.asked[0].Ending, lone.asked[0].Error = wire.EndPassOver, command.EncodePassOver(o.Streak, o.Stamp)
 	}
+	if lone.asked[0].Ending == wire.EndRelease && o.IsLater {
+		lone.asked[0].Ending = wire.EndLater
+	}
 	if o.Op == wire.OpFail && o.Park {
 		lone.asked[0].Ending = wire.EndPark
 	}

@@ -108,6 +108,9 @@ func sumBags(reports map[uint32]*admin.Bags, shards uint32) admin.Bags {
 			bag.Failed, bag.Error = bag.Failed+sum.Failed, cmp.Or(sum.Error, bag.Error)
 			bag.Urgent, bag.Retries = addCounts(bag.Urgent, sum.Urgent), bag.Retries || sum.Retries
 			bag.Paused, bag.OverQuota = bag.Paused || sum.Paused, bag.OverQuota || sum.OverQuota
+			bag.Later = append(sum.Later, bag.Later...)
+			slices.SortStableFunc(bag.Later, func(a, b admin.LaterJob) int { return cmp.Compare(b.Times, a.Times) })
+			bag.Later = bag.Later[:min(len(bag.Later), admin.ListedLater)]
 			bags[key] = bag
 		}
 		for _, load := range report.Loads { // one load may have several markers

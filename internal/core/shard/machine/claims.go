@@ -75,6 +75,9 @@ func (m *Machine) removeClaim(claim *Claim) {
 	if claim.note != nil {
 		m.Groups.NoteDeparture(claim.Bag(), claim.note, 1)
 		m.saves.Taken(claim.Bag().Space(), claim.note, 1)
+		if claim.note.Laters > 0 && m.OnLater != nil {
+			m.OnLater(claim.Bag().Plain(), claim.Tuple, 0, 0)
+		}
 	}
 	m.claims.remove(claim)
 	m.unsave(claim)
@@ -236,6 +239,16 @@ func (m *Machine) interrupt(claim *Claim, reason string, delayMillis uint64) (pa
 	note.Interruptions++
 	m.handBack(claim, claim.Bag(), note, delayMillis, 0)
 	return false
+}
+
+// handBackForLater ends the claim of a job that has asked to run again after a delay. That never costs a try.
+func (m *Machine) handBackForLater(claim *Claim, delayMillis uint64) {
+	bag, job, note := claim.Bag().Plain(), claim.Tuple, claim.Note()
+	isOnlyRun := m.copyOf(claim) == nil
+	note.Laters++
+	if m.handBackAhead(claim, note, delayMillis); isOnlyRun && m.OnLater != nil {
+		m.OnLater(bag, job, note.Laters, delayMillis)
+	}
 }
 
 // handBack ends a claim, and stores a new tuple with the same fields. With comebacks, that is served ahead of its bag.

@@ -54,6 +54,8 @@ type Machine struct {
 	OnLose func(bag store.BagKey, count int)
 	// OnFail, if set, sees every failed try. The reason is valid during the call only.
 	OnFail func(bag store.BagKey, reason string)
+	// OnLater sees a job say "later", with how often it has done so. With zero times, the next claim of such a job has ended.
+	OnLater func(bag store.BagKey, job []byte, times uint32, delayMillis uint64)
 	// OnMarkedEnd, if set, sees the end of a claim that has a mark.
 	OnMarkedEnd func(*Claim)
 	// Decoder may be replaced by one that a node's machines share. It keeps alive the entries that it last decoded, which may be large.

@@ -144,6 +144,8 @@ func (m *Machine) endGroup(s *settling, group *command.Group, secrets []uint64) 
 			note := claim.Note()
 			note.Streak, note.PassedOver = group.PassOver()
 			m.handBack(claim, claim.Bag(), note, group.DelayMillis, 0)
+		case group.Ending == wire.EndLater && m.Version() >= wire.Version6: // To release 0.5 it is a plain release.
+			m.handBackForLater(claim, group.DelayMillis)
 		case group.Ending == wire.EndTakeBack:
 			m.takenBack.add(secret)
 			m.takeBackOtherClaim(claim)

@@ -31,6 +31,7 @@ from ..errors import (
     ClaimLost,
     Closed,
     Invalid,
+    Later,
     NoSpace,
     NoValue,
     OutcomeUnknown,
@@ -568,6 +569,9 @@ class BaseJob(Results):
 
     def _exit_block(self, error: BaseException | None) -> Steps[bool]:
         """End the job as its block ended, and return whether the loop goes on despite error."""
+        if isinstance(error, Later):
+            yield from self._say_later(error)
+            return self._loop is not None
         keeps_going = error is not None and self._loop is not None and self._loop.keep_going
         is_trouble = isinstance(error, blame.TROUBLES)
         goes_on = keeps_going and (is_trouble or blame.is_jobs_error(error))
@@ -589,6 +593,21 @@ class BaseJob(Results):
         elif goes_on:
             warn(f"job {self.tuple!r:.200} failed", error)
         return goes_on
+
+    def _say_later(self, later: Later) -> Steps[None]:
+        try:
+            if not self._ended and self._block_pid == lifecycle.pid:
+                call = self._release(None)
+                call.request |= {"later": True, "delay_ms": later._millis}
+                call.must_be_sent = True
+                if self._loop is not None:
+                    self._loop.expect_job_in(later._millis / 1000)
+                with suppress(ClaimLost):
+                    yield from self._flush_saves(None)
+                    yield from insist_on(call.anew)
+        finally:
+            if not self._ended:
+                self._leave_loop()
 
     def _fail_block(self, error: BaseException, goes_on: bool) -> Steps[None]:
         timeout = None

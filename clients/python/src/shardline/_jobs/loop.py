@@ -228,6 +228,9 @@ class JobLoop:
     def back_off_millis(self, job: BaseJob) -> int:
         return self._judge.back_off_millis(job._claimed)
 
+    def expect_job_in(self, seconds: float) -> None:
+        self._campaign.expect_job_in(seconds)
+
     def pass_over(self, job: BaseJob) -> int:
         return self._judge.pass_over(job._claimed)
 

@@ -11,7 +11,7 @@ from .._requests.fields import INT_BITS, encode_checked, encode_tuple, lists_val
 from .._transport import lifecycle
 from .._transport.reasons import clip
 from .._transport.wire import Message
-from ..errors import Invalid
+from ..errors import Invalid, Later
 from .job import InSlot, WorkJob
 
 # Larger rows go job by job, since the worker limits the size of a message.
@@ -38,7 +38,7 @@ def sharing_reads(messages: Iterable[Message]) -> list[Message]:
 class BatchJob(WorkJob):
     """One job of a batch."""
 
-    _failure: str | None = None
+    _failure: str | Later | None = None
 
     def save(self, state: object, *, wait: bool = False) -> NoReturn:
         """Raise Invalid, since a batch is run again as a whole."""
@@ -48,6 +48,11 @@ class BatchJob(WorkJob):
         """Count a failed try for this job alone when the function returns, and drop its results."""
         self._check_open()
         self._failure = str(reason) or "the function has failed this job"
+
+    def later(self, seconds: float = 10) -> None:
+        """Have this job alone run again after so many seconds, and drop its results."""
+        self._check_open()
+        self._failure = Later(seconds)
 
 
 class WorkBatch(Sequence[BatchJob], InSlot):
@@ -138,7 +143,9 @@ class WorkBatch(Sequence[BatchJob], InSlot):
             yield {"type": "rows", "n": n, "outs": rows}
         for index, job in list(self._jobs.items()):
             own = n + 1 + index
-            if job._failure is not None:
+            if isinstance(job._failure, Later):
+                yield {"type": "later", "n": own, "delay_ms": job._failure._millis}
+            elif job._failure is not None:
                 yield {"type": "fail", "n": own, "error": clip(job._failure)}
             elif job._has_written():
                 yield {"type": "done", "n": own, "outs": job._tuples, "updates": job._updates}

@@ -205,6 +205,7 @@ func (l *Leader) report(x *inspection) {
 			r.Urgent, r.Retries = l.waitingByPriority(bag), l.Machine.HasRetries(bag)
 			r.Paused, r.OverQuota = l.needs.IsPaused(bag), l.needs.RefusesClaims(bag.Space())
 			l.failures[bag].describe(r, l.Now())
+			l.laters[bag].describe(r, l.Now())
 			report.Bags = append(report.Bags, *r)
 		}
 	}

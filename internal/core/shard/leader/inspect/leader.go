@@ -18,6 +18,7 @@ type Leader struct {
 	listings       listings
 	written        map[store.BagKey]uint64
 	failures       map[store.BagKey]failures
+	laters         map[store.BagKey]laters
 }
 
 // Needs is what this feature asks of the rest of the leader.
@@ -31,7 +32,7 @@ type Needs struct {
 
 // New begins a term.
 func New(term *kernel.Term, needs Needs) Leader {
-	return Leader{Term: term, needs: needs, written: map[store.BagKey]uint64{}, failures: map[store.BagKey]failures{}}
+	return Leader{Term: term, needs: needs, written: map[store.BagKey]uint64{}, failures: map[store.BagKey]failures{}, laters: map[store.BagKey]laters{}}
 }
 
 // Handlers serve the commands of this feature.
