@@ -198,3 +198,7 @@ Moves no longer grow with the shards, and have no turns. The short form still fa
 ## Admitting once
 
 Charging a request for its whole fan-out [made the stalls longer](../admitting-once.md). Waits, listings and settings have [fewer round trips](../budgets-of-round-trips.md) now. The case has not been run since.
+
+## The oldest request first
+
+[That lost too](../oldest-first.md), and its file has the latest runs and what is left.

@@ -17,6 +17,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 2362 | Wrong answer | [Fixed](../bugs/2362-large-loads-share-a-few-rows.md) in 0.6 |
 | 1830 | Hang | [Fixed](../a-full-server.md) in 0.6, but for 2470 |
 | 2470 | Hang | [Open](../a-full-server.md#the-lag-that-was-not-kept); a patch exists, and has a price |
+| 2620, 2621 | Hang | [Fixed](../oldest-first.md#the-breaches) in 0.6 |
 | 2342 | Hang | [Open](2342-wrong-after-outlasts-its-worker.md) |
 | 2343 | Hang | [Open](2343-nested-errors-take-ever-longer.md) |
 | 2344 | Other | [Open](2344-tight-process-limit-dumps-stacks.md) |
