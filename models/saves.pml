@@ -13,10 +13,11 @@
  *   5. A copy may be made to yield. Until it has saved, its holder may then save too, which ends the copy.
  *   6. A new copy may replace the present one. If that has saved, it becomes the holder. A worker that holds the job
  *      and gets its new copy keeps only that.
+ *   7. A run may read its state at any time after its claim. If a copy has replaced that, the read ends the claim, at no cost.
  *
  * Checked: the stored state never goes back, is whole, and is at least every confirmed one. The run that may save can always
  * read the state that it began from. The job counts once, for its group too, with only the winner's value. No value outlives the
- * job. A copy's ending costs no try, and a job is parked for losses only if it has not advanced between them.
+ * job. Neither a copy's ending nor a replaced state costs a try, and a job is parked for losses only if it has not advanced between them.
  *
  * Broken variants (define one):
  *   ANY_CLAIM_SAVES  a holder may save beside its copy
@@ -32,6 +33,7 @@
  *   YIELDS_LATE      a copy yields even after it has saved
  *   YIELDER_STAYS    a holder's save does not end the copy that yields
  *   SAVER_REPLACED   a copy that has saved is replaced like any other, and its holder stays
+ *   LATE_RUN_FAILS   rule 7 is dropped, so a run that finds its state replaced fails
  */
 #ifndef RUNS
 #define RUNS 3
@@ -171,6 +173,13 @@ active [RUNS] proctype worker() {
   do
   /* A run reads its state before it does any work, and is slow or fast at each step. */
   :: d_step { base[me] != NONE && exists[base[me]] -> base[me] = NONE }
+  :: d_step { base[me] != NONE && !exists[base[me]] ->
+       assert(holder == me && copy != NONE && used[copy] > 0);
+#ifdef LATE_RUN_FAILS
+       failures++;
+#endif
+       give_up(me, 0, 0)
+     }
   :: d_step { base[me] == NONE && !is_over[me] && made[me] < SAVES -> at[me] = at[me] + 1; state_at[VALUE(me, made[me])] = at[me]; made[me]++ }
   :: d_step { base[me] == NONE && !is_over[me] && made[me] < SAVES -> at[me] = at[me] + 3; state_at[VALUE(me, made[me])] = at[me]; made[me]++ }
   SAVE_STEPS(0)

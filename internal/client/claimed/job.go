@@ -45,6 +45,8 @@ type Job struct {
 	Size int
 	// Requested is when a loop asked for the job, and Arrived is when it got it. The reads were made in between.
 	Requested, Arrived time.Duration
+	// FirstRequested is Requested before any renewal, and so no later than the claim itself.
+	FirstRequested time.Duration
 	// Waited is how long after the request they began at the earliest, by the node's clock.
 	Waited time.Duration
 	// Run is the time of its last run in a loop, until that is booked.

@@ -415,7 +415,7 @@ func (l *loop) receive(claims []claimed.Job, sentAt time.Duration) {
 	}
 	arrived := l.arrival(sentAt)
 	for i := range claims {
-		claims[i].Requested, claims[i].Arrived = sentAt, arrived
+		claims[i].FirstRequested, claims[i].Requested, claims[i].Arrived = sentAt, sentAt, arrived
 	}
 	l.company.forget(claims[0].Terms.Space)
 	l.meter.Enter(claims[0].Terms.Space, sentAt)

@@ -40,6 +40,11 @@ func ProgressOf(ctx context.Context) (*progress.Run, error) {
 	return run, nil
 }
 
+// SinceRequest returns how long ago the claim of a [Handler]'s job was asked for. Its state is no older than that.
+func SinceRequest(ctx context.Context) time.Duration {
+	return clock() - handlingOf(ctx).claim.FirstRequested
+}
+
 // HoldsUpHandler reports whether its caller runs on a handler's own goroutine, so that a wait of its is lost to the job.
 // Jobs also wait for their saves on other goroutines, and work on meanwhile. Only the stack tells those apart.
 func HoldsUpHandler() bool {

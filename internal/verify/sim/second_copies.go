@@ -205,6 +205,9 @@ func (sc *secondCopies) run(t *world.Task, r *copiedRun) {
 	if sc.checkCompany(t, r); r.note.IsSecondCopy {
 		s.counts["second copies"]++
 	}
+	if !sc.restore(t, r) {
+		return
+	}
 	isTroubled, isLost := !s.paused && job.begun <= troubledRuns, func() bool { return w.lost[r.claim] }
 	steps := s.Rand.IntN(3)
 	if isTroubled && s.Chance(0.25) {
@@ -232,6 +235,22 @@ func (sc *secondCopies) run(t *world.Task, r *copiedRun) {
 		isAccepted := s.finishJob(t, w.client, r.heldJob)
 		sc.hasLengths = sc.hasLengths || isAccepted && w.allowsCopies
 	}
+}
+
+// restore reads the state that a run's claim has named, now and then very late. That must work, unless the claim ends.
+func (sc *secondCopies) restore(t *world.Task, r *copiedRun) bool {
+	s := sc.s
+	if r.note.Saved == nil {
+		return true
+	}
+	if !s.paused && s.Chance(0.3) {
+		t.Sleep(0, 30*s.pace)
+	}
+	reply := r.worker.insist(t, wire.Request{Op: wire.OpGetState, Space: s.space, Claim: &r.claim, Value: &wire.Value{Serial: r.note.Saved.Number}})
+	if reply.Code != "" && (reply.Code != string(errcode.ClaimLost) || sc.areInForce(t, r.worker.client, r)) {
+		s.Failf("job %d keeps a claim whose state cannot be read: %s", r.number, reply.Message)
+	}
+	return reply.Code == ""
 }
 
 func (sc *secondCopies) fail(t *world.Task, r *copiedRun) {

@@ -189,3 +189,22 @@ func TestACopyThatWasMadeForSilenceYieldsToItsHoldersSave(t *testing.T) {
 		require.True(t, errcode.Is(l.save(l.worker, holder, 3), errcode.ClaimLost))
 	})
 }
+
+// A claim's reply may be so late that a copy has replaced the state which it names. Every worker fails a run that cannot read its state.
+func TestAHolderWhoseStateWasReplacedCostsNoTryAndDropsNoState(t *testing.T) {
+	playStragglers(t, func(l *leaseScript) {
+		first, other := l.straggle(func() {}), l.newClientAt(l.other)
+		require.NoError(t, l.save(l.worker, first, 1))
+		l.worker.must(l.task, wire.Request{Op: wire.OpRelease, Claim: &first})
+		holder := l.claim(wire.Lease{SecondCopies: true, Tries: 2})
+		second := l.requireCopy(l.claimOrCopy(other), 10*time.Second)
+		require.NoError(t, l.save(other, second, 1)) // Like many programs, it first saves what it has loaded.
+
+		read := l.worker.do(l.task, wire.Request{Op: wire.OpGetState, Space: l.space, Claim: &holder, Value: &wire.Value{Serial: 1}})
+		l.worker.do(l.task, wire.Request{Op: wire.OpFail, Space: l.space, Claim: &holder})
+		released := other.do(l.task, wire.Request{Op: wire.OpRelease, Space: l.space, Claim: &second})
+		notes := l.worker.must(l.task, wire.Request{Op: wire.OpClaim, Pattern: anyJob}).Notes
+		l.require(len(notes) == 1 && notes[0].Saved != nil && notes[0].Failures == 0, "a late run has cost its job a try or its state", func() string { return fmt.Sprint(notes) })
+		l.require(read.Code == string(errcode.ClaimLost) && released.Code == "", "the late run has not given way", func() string { return read.Code + ", " + released.Code })
+	})
+}

@@ -19,6 +19,11 @@ func (o *stateRead) Validate(*kernel.Preparer) error {
 }
 
 func (o *stateRead) Start() {
+	o.locate(func(state *command.OwnedValue) { o.InTurn(kernel.ValuePiece, func() { o.getPiece(state) }) })
+}
+
+// locate ends the request unless the state is a large value, and still the job's last.
+func (o *stateRead) locate(found func(*command.OwnedValue)) {
 	o.Call(o.Claim.Shard, &command.GetState{Space: o.Space, Claim: o.Claim.Secret, Number: o.Value.Serial}, func(a *command.Answer) {
 		var state command.OwnedValue
 		if len(a.Body) == 0 {
@@ -27,12 +32,21 @@ func (o *stateRead) Start() {
 			o.Fail(err)
 		} else {
 			state.Value.Hash, state.Value.Piece = slices.Clone(state.Value.Hash), o.Value.Piece
-			o.InTurn(kernel.ValuePiece, func() { o.getPiece(&state) })
+			found(&state)
 		}
 	})
 }
 
 func (o *stateRead) getPiece(state *command.OwnedValue) {
 	shard := command.IDOf(&state.Value).ShardOf(state.Value.Piece, o.Placement.Shards)
-	o.Call(shard, &command.GetPiece{Space: state.Space, Value: state.Value}, func(a *command.Answer) { o.Conclude(shard, &a.Outcome) })
+	o.Call(shard, &command.GetPiece{Space: state.Space, Value: state.Value}, func(a *command.Answer) {
+		if a.Outcome.Status == command.Done {
+			o.Conclude(shard, &a.Outcome)
+			return
+		}
+		// A second copy may have replaced the state just now. Only the claim's shard can end this run at no cost.
+		missing := a.Outcome
+		missing.Tuples = slices.Clone(missing.Tuples)
+		o.locate(func(*command.OwnedValue) { o.Conclude(shard, &missing) })
+	})
 }

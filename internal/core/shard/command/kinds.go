@@ -131,6 +131,7 @@ const (
 
 	KindClaimCopy      Kind = 136
 	KindBreak          Kind = 137
+	KindGiveWay        Kind = 183
 	KindFindStragglers Kind = 200
 
 	KindSetPolicy Kind = 148
@@ -272,6 +273,7 @@ var kinds = [Kinds]struct {
 	KindFindOpenJobs: {empty: empty[FindOpenJobs], since: wire.Version6},
 
 	KindClaimCopy:      {empty: empty[ClaimCopy], since: wire.Version6, cost: sized(Cost{Class: Plain}), startsJobs: always},
+	KindGiveWay:        {empty: empty[GiveWay], since: wire.Version6},
 	KindBreak:          {empty: empty[Break], since: wire.Version6},
 	KindFindStragglers: {empty: empty[FindStragglers], since: wire.Version6},
 

@@ -9,7 +9,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple FindStragglers ClaimCopy Break
+//msgp:tuple FindStragglers ClaimCopy GiveWay Break
 
 // FindStragglers is never logged. Its answer's Body is the straggler.Findings on the query's running jobs.
 type FindStragglers struct {
@@ -29,6 +29,10 @@ type ClaimCopy struct {
 	Secret uint64
 }
 
+// GiveWay ends a first claim whose copy has replaced the state that it has yet to read. That costs the job no try.
+// A leader makes it of a GetState, and its outcome is ClaimLost.
+type GiveWay struct{ Space, Claim uint64 }
+
 // Break says that the time from a stamp to its entry's may be no job's own, since the shard had no leader, or the clock has jumped.
 type Break struct{ From uint64 }
 
@@ -36,4 +40,5 @@ type Break struct{ From uint64 }
 
 func (*FindStragglers) Kind() Kind { return KindFindStragglers }
 func (*ClaimCopy) Kind() Kind      { return KindClaimCopy }
+func (*GiveWay) Kind() Kind        { return KindGiveWay }
 func (*Break) Kind() Kind          { return KindBreak }

@@ -24,6 +24,7 @@ func init() {
 		command.KindRenew:     recorded(func(m m, c *command.Renew, _ *command.Pick) command.Outcome { return m.renew(c) }),
 		command.KindKeep:      recorded(func(m, *command.Keep, *command.Pick) command.Outcome { return command.Outcome{} }),
 		command.KindClaimCopy: recorded(m.claimCopy),
+		command.KindGiveWay:   answered(m.giveWay),
 		command.KindBreak:     plain(func(m m, c *command.Break) { m.copies.NoteBreak(c.From, m.Stamp) }),
 
 		command.KindAdvance: answered(func(m m, c *command.Advance, d *command.Decision) command.Outcome { return m.Requests.Advance(c, d) }),

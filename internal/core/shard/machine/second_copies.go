@@ -179,6 +179,19 @@ func (m *Machine) endsOneOfTwo(claim *Claim, note wire.Note, isLastTry bool) boo
 	return true
 }
 
+// IsOvertaken reports whether a claim's job has a copy that has saved since. That holds until the claim ends.
+func (m *Machine) IsOvertaken(claim *Claim) bool {
+	return !claim.IsCopy() && m.HasCopy(claim) && m.copies.Of(claim.Secret()).HasSaved
+}
+
+// giveWay ends a run that can no longer begin. It would otherwise fail, which costs a try and may drop the copy's state.
+func (m *Machine) giveWay(c *command.GiveWay, _ *command.Decision) command.Outcome {
+	if claim := m.ClaimIn(c.Space, c.Claim); claim != nil && m.IsOvertaken(claim) {
+		m.promoteCopy(m.copyOf(claim), claim.Note())
+	}
+	return command.ClaimLost()
+}
+
 // isOutOfTries reports whether an earlier holder has failed the last try of a claim's job.
 func (m *Machine) isOutOfTries(claim *Claim) bool {
 	return claim.run.lease.SecondCopies && m.copies.Of(claim.Secret()).IsOutOfTries

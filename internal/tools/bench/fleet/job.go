@@ -72,6 +72,7 @@ type confirmation struct{ Confirmed, ConfirmedAt time.Duration }
 func (j *savingJob) restore(ctx, powered context.Context) bool {
 	h := j.host
 	j.ID = rand.Uint64() | 1
+	j.Unstarted = max(j.Start-h.now()+sinceRequest(ctx), 0)
 	state, err := saved(ctx)
 	j.Paused = h.now() - j.Start
 	if err != nil {

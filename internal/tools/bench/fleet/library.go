@@ -6,8 +6,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/client/loop"
 	"github.com/shardline/shardline/internal/tools/bench"
 )
 
@@ -22,6 +24,8 @@ func saveAndWait(ctx context.Context, state []byte) error {
 }
 
 func saved(ctx context.Context) ([]byte, error) { return shardline.ClaimOf(ctx).Saved(ctx) }
+
+func sinceRequest(ctx context.Context) time.Duration { return loop.SinceRequest(ctx) }
 
 func noticeOf(ctx context.Context) <-chan struct{} { return shardline.Notice(ctx) }
 

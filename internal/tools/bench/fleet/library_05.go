@@ -5,6 +5,7 @@ package fleet
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/tools/bench"
@@ -14,11 +15,12 @@ import (
 
 const canSave = false
 
-func save(context.Context, []byte) error        { return errors.ErrUnsupported }
-func saveAndWait(context.Context, []byte) error { return errors.ErrUnsupported }
-func saved(context.Context) ([]byte, error)     { return nil, errors.ErrUnsupported }
-func noticeOf(context.Context) <-chan struct{}  { return nil }
-func secondCopies() []shardline.Option          { return nil }
+func save(context.Context, []byte) error         { return errors.ErrUnsupported }
+func saveAndWait(context.Context, []byte) error  { return errors.ErrUnsupported }
+func saved(context.Context) ([]byte, error)      { return nil, errors.ErrUnsupported }
+func sinceRequest(context.Context) time.Duration { return 0 }
+func noticeOf(context.Context) <-chan struct{}   { return nil }
+func secondCopies() []shardline.Option           { return nil }
 
 func reportedBill(context.Context, *shardline.Client, string) (bench.Report, error) { return nil, nil }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -55,12 +56,14 @@ func (s states) decode(job int64, state []byte) (p position, err error) {
 }
 
 // checkResumes returns an error if one of a job's runs began from a state that no run had saved, or from one that was out of date.
+// A state may have been replaced since the run's claim was asked for, but nothing that such a run saves may be stored.
 func checkResumes(runs []run) error {
 	for _, r := range runs {
 		isKnown := r.From == position{}
+		hasStored := r.Confirmed > r.From.At || r.ID != 0 && slices.ContainsFunc(runs, func(heir run) bool { return heir.From.Run == r.ID })
 		for _, other := range runs {
 			isKnown = isKnown || other.ID == r.From.Run && r.From.At <= other.Saved
-			if r.IsRestored && other.ConfirmedAt < r.Start && other.Confirmed > r.From.At {
+			if r.IsRestored && other.Confirmed > r.From.At && (other.ConfirmedAt < r.Start-r.Unstarted || other.ConfirmedAt < r.Start && hasStored) {
 				return fmt.Errorf("job %d began from %v of its work at %v, but a state of %v had been confirmed at %v; its runs: %v",
 					r.Job, r.From.At, r.Start, other.Confirmed, other.ConfirmedAt, runs)
 			}

@@ -35,6 +35,18 @@ func TestAStateThatIsOutOfDateOrMadeUpIsFound(t *testing.T) {
 	require.ErrorContains(t, resume(10*ms, position{3, 5 * ms}), "no run had saved")
 }
 
+func TestARunThatWasOvertakenBeforeItsStartMayStoreNothing(t *testing.T) {
+	second := run{ID: 1, IsRestored: true, Start: 4 * ms, Saved: 9 * ms, Confirmed: 5 * ms, ConfirmedAt: 6 * ms}
+	late := run{ID: 2, IsRestored: true, Start: 10 * ms, Unstarted: 7 * ms, Saved: 8 * ms}
+	require.NoError(t, checkResumes([]run{second, late}))
+
+	askedLater, confirmed, heir := late, late, run{ID: 3, IsRestored: true, Start: 20 * ms, From: position{2, 8 * ms}}
+	askedLater.Unstarted, confirmed.Confirmed, confirmed.ConfirmedAt = 3*ms, ms, 12*ms
+	for _, runs := range [][]run{{second, askedLater}, {second, confirmed}, {second, late, heir}} {
+		require.ErrorContains(t, checkResumes(runs), "had been confirmed")
+	}
+}
+
 // A hundred seconds are paid for, so each is 1%.
 func TestWorkThatACountedRunDescendsFromIsUseful(t *testing.T) {
 	const s = time.Second

@@ -30,6 +30,11 @@ var secondCopyBugs = []Bug{
 		test:  inSimulatedCopies("went back"),
 	},
 	{
+		Name:  "late-holder-fails-for-a-replaced-state",
+		edits: []edit{{leaderDir + "saves.go", "case l.machine.IsOvertaken(claim) &&", "case false &&"}},
+		test:  goTest{"./internal/verify/sim", "TestAHolderWhoseStateWasReplacedCostsNoTryAndDropsNoState", "has cost its job a try or its state"},
+	},
+	{
 		Name:  "copy-is-counted-after-a-restart",
 		edits: []edit{{secondCopiesFile, "\t\tm.claims.markAsCopy(m.claims.get(pair.Copy))\n", "\t\tm.claims.get(pair.Copy).run.copyUntil = stillCopy\n"}},
 		test:  goTest{"./internal/verify/sim", "TestTwoClaimsAreStillOneJobAfterAllNodesHaveRestarted", "not counted once"},
