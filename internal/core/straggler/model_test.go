@@ -42,6 +42,7 @@ type rules struct {
 	name                          string
 	limits                        func(*Limits)
 	neverReplaces, takesAnyWorker bool
+	neverOusts                    bool
 }
 
 type machine struct {
@@ -292,10 +293,11 @@ func (m *model) finish(r *run) {
 	if r.isOver || r.machine.isOff || r.machine.speed == 0 {
 		return
 	}
-	m.record.Finish(new(m.describe(r)))
+	winner := m.describe(r)
+	m.record.Finish(&winner)
 	r.machine.hasFinished = true
 	if m.end(r); r.job.holder != nil {
-		m.record.Outrun(new(m.describe(r.job.holder)))
+		m.record.Outrun(new(m.describe(r.job.holder)), &winner)
 		m.end(r.job.holder)
 	}
 }
@@ -308,7 +310,10 @@ func (m *model) survey() {
 		m.after(m.period(), m.survey)
 		return
 	}
-	s := NewSurvey(m.known, []*Record{&m.record})
+	if m.neverOusts {
+		clear(m.record.beaten)
+	}
+	s, visited := NewSurvey(m.known, map[uint64]bool{}, []*Record{&m.record}), map[uint64]Job{}
 	for _, holder := range slices.Backward(slices.Sorted(maps.Keys(m.running))) { // A shard visits the newest first.
 		j := m.running[holder]
 		seen := m.describe(j.holder)
@@ -318,8 +323,10 @@ func (m *model) survey() {
 			}
 		}
 		s.Visit(seen)
+		visited[holder] = seen
 	}
-	found := s.End()
+	s.End()
+	found := s.Findings(func(holder uint64) (Job, bool) { return visited[holder], true })
 	if m.known = found.Limits(); m.limits != nil {
 		m.limits(&m.known)
 	}
@@ -355,7 +362,7 @@ func (m *model) offer(behind *Job, found *Findings, waited uint64) bool {
 			continue
 		}
 		j := m.running[behind.Holder]
-		if j.copy != nil && j.copy.hasSaved {
+		if j.copy != nil && (j.copy.hasSaved || m.known.Ousts(behind)) {
 			m.end(j.holder)
 			j.ended++
 		} else if j.copy != nil {
@@ -406,6 +413,7 @@ func campaigns(shrink int) []campaign {
 	return []campaign{
 		short, bundles, long,
 		vary(short, "four jobs a slot", func(c *campaign) { c.work, c.machineSlots = 40*second, 32 }),
+		vary(short, "a large fleet, few long jobs", func(c *campaign) { c.sigma, c.work, c.machineSlots, c.slots, c.lifetime = 0.6, 60*second, 64, 600_000/shrink, 0 }),
 		vary(short, "one job a slot", func(c *campaign) { c.work, c.machineSlots, c.slots = 10*second, 32, 30_000 }),
 		vary(short, "one slot a machine", func(c *campaign) { c.machineSlots = 1 }),
 		vary(short, "half the slots idle", func(c *campaign) { c.trickle, c.work = 0.5, 5*minute }),
@@ -433,6 +441,7 @@ func TestModel(t *testing.T) {
 			rules{name: "no scores", limits: func(l *Limits) { l.Mean = 0 }},
 			rules{name: "no silence", limits: func(l *Limits) { l.Quiet = Never }},
 			rules{name: "any worker", takesAnyWorker: true},
+			rules{name: "no ousting", neverOusts: true},
 			rules{name: "no replacing", neverReplaces: true},
 		)
 	}

@@ -21,6 +21,8 @@ const (
 	scoredWorkers = 1 << 14
 	// MostListed bounds each list of a survey.
 	MostListed = 256
+	// mostKept bounds the jobs that a survey keeps for later lists.
+	mostKept = 32 * MostListed
 )
 
 // Record is what a shard remembers of the finished jobs of one kind. Only its exported fields are saved.
@@ -31,6 +33,8 @@ type Record struct {
 	LengthCount, LengthMillis, GapCount uint64
 
 	scores, olderScores map[uint64]float32 `msg:"-"`
+	// beaten has the workers that have lost a job to a run which began later, and have not scored well since.
+	beaten map[uint64]bool `msg:"-"`
 }
 
 // Saved notes a save that has come this long after the last one, or after its run's start.
@@ -61,9 +65,15 @@ func (r *Record) Finish(run *Job) {
 
 // Outrun notes a run that its job's other run has beaten. A long run seldom loses unless its
 // machine is sick, so that also ends whatever credit its worker has earned before.
-func (r *Record) Outrun(run *Job) {
+func (r *Record) Outrun(run, winner *Job) {
 	if change := scoreOf(run.Age, r.LengthMillis/max(r.LengthCount, 1)); change > 0 {
 		r.addScore(run.Worker, change-min(r.scores[run.Worker]+r.olderScores[run.Worker], 0))
+		if run.Age > winner.Age {
+			if r.beaten == nil || len(r.beaten) == scoredWorkers {
+				r.beaten = map[uint64]bool{}
+			}
+			r.beaten[run.Worker] = true
+		}
 	}
 }
 
@@ -80,21 +90,27 @@ func (r *Record) addScore(worker uint64, change float32) {
 			r.scores, r.olderScores = map[uint64]float32{}, r.scores
 		}
 	}
-	r.scores[worker] = min(score+change, highestScore)
+	if r.scores[worker] = min(score+change, highestScore); len(r.beaten) > 0 && score+change <= 0 {
+		delete(r.beaten, worker)
+	}
 }
 
 // Survey looks through one shard's running jobs.
 type Survey struct {
 	limits  Limits
 	records []*Record
-	found   Findings
+	// sick has the workers that any shard has found to be.
+	sick  map[uint64]bool
+	found Findings
+	// behind are the jobs that may want a copy. End puts those furthest behind first.
+	behind []Job
 	// running has what the running jobs add to their workers' scores.
 	running map[uint64]float32
 }
 
-// NewSurvey begins a survey of the jobs whose past is in these records.
-func NewSurvey(limits Limits, records []*Record) *Survey {
-	return &Survey{limits: limits, records: records, running: map[uint64]float32{}}
+// NewSurvey begins a survey of the jobs whose past is in these records. It keeps sick, and adds to it.
+func NewSurvey(limits Limits, sick map[uint64]bool, records []*Record) *Survey {
+	return &Survey{limits: limits, sick: sick, records: records, running: map[uint64]float32{}}
 }
 
 func (s *Survey) isSlow(worker uint64) bool {
@@ -116,21 +132,14 @@ func (s *Survey) Visit(job Job) {
 		}
 		job.IsOnSlowWorker = score > 0 || s.isSlow(job.Worker) // End has the whole score.
 	}
-	if s.limits.Wants(&job) {
-		s.found.Behind = append(s.found.Behind, job)
+	if job.Copy != 0 || s.limits.Wants(&job) {
+		s.behind = append(s.behind, job)
 	}
 }
 
-// End returns the findings.
-func (s *Survey) End() *Findings {
+// End follows the last Visit.
+func (s *Survey) End() {
 	f := &s.found
-	for i := range f.Behind {
-		f.Behind[i].IsOnSlowWorker = s.isSlow(f.Behind[i].Worker)
-	}
-	f.Behind = slices.DeleteFunc(f.Behind, func(job Job) bool { return !s.limits.Wants(&job) })
-	slices.SortFunc(f.Behind, Compare)
-	f.Behind = f.Behind[:min(len(f.Behind), MostListed)]
-
 	scores := []map[uint64]float32{s.running}
 	for _, r := range s.records {
 		f.Add(&Findings{Finished: r.Finished, Saves: r.Saves, Lengths: r.Lengths, Gaps: r.Gaps})
@@ -145,8 +154,35 @@ func (s *Survey) End() *Findings {
 	}
 	slices.Sort(f.SlowWorkers)
 	f.SlowWorkers = slices.Compact(f.SlowWorkers)
-	f.SlowWorkers = f.SlowWorkers[:min(len(f.SlowWorkers), MostListed)]
-	return f
+	for _, worker := range f.SlowWorkers {
+		if slices.ContainsFunc(s.records, func(r *Record) bool { return r.beaten[worker] }) {
+			s.sick[worker], f.SickWorkers = true, append(f.SickWorkers, worker)
+		}
+	}
+	f.SlowWorkers, f.SickWorkers = f.SlowWorkers[:min(len(f.SlowWorkers), MostListed)], f.SickWorkers[:min(len(f.SickWorkers), MostListed)]
+
+	s.behind = slices.DeleteFunc(s.behind, func(job Job) bool { return !s.limits.Wants(s.judge(&job)) })
+	slices.SortFunc(s.behind, Compare)
+	s.behind = slices.Clone(s.behind[:min(len(s.behind), mostKept)])
+}
+
+func (s *Survey) judge(job *Job) *Job {
+	job.IsOnSlowWorker, job.IsOnSickWorker = s.isSlow(job.Worker), s.sick[job.Worker]
+	return job
+}
+
+// Findings may be asked for again and again after End. It lists only the jobs that still want a copy, as describe sees them now.
+// That reports false for one that has ended, or may not be copied.
+func (s *Survey) Findings(describe func(holder uint64) (Job, bool)) *Findings {
+	f, seen := s.found, 0
+	for ; seen < len(s.behind) && len(f.Behind) < MostListed; seen++ {
+		if job, ok := describe(s.behind[seen].Holder); ok && s.limits.Wants(s.judge(&job)) {
+			f.Behind = append(f.Behind, job)
+		}
+	}
+	s.behind = s.behind[seen-len(f.Behind):] // The others are not looked at again.
+	copy(s.behind, f.Behind)
+	return &f
 }
 
 // Compare puts first the job that has taken longer.

@@ -34,8 +34,8 @@ type Job struct {
 	Age, Spent uint64
 	// Silence is the time since the last save, or since the youngest run began.
 	Silence uint64
-	// IsOnSlowWorker is set by a survey.
-	IsOnSlowWorker bool
+	// A survey sets these. A worker is sick if it is slow, and has also lost a job to a run that began later.
+	IsOnSlowWorker, IsOnSickWorker bool
 	// HasLostWorker is set while its first claim only waits for its lease to end.
 	HasLostWorker bool
 	// Copy is the secret of its second claim, or 0.
@@ -61,6 +61,8 @@ var Unknown = Limits{Late: Never, Quiet: Never}
 // Both waits double with each copy, so a job that is merely long, or whose copies all fail, gets few.
 func (l Limits) Wants(job *Job) bool {
 	switch {
+	case l.Ousts(job):
+		return job.Since>>job.Ended > max(l.Late/8, leastMillis)
 	case job.Copy != 0:
 		return job.Since>>job.Ended > l.Late+l.Late/2 || job.Silence>>job.Ended > l.Quiet
 	case job.Ended >= promptCopies && job.Since>>(job.Ended-promptCopies) < max(min(l.Late, l.Quiet)/8, leastMillis):
@@ -69,6 +71,11 @@ func (l Limits) Wants(job *Job) bool {
 		return l.IsSlow(job) || job.Silence > l.Quiet || job.HasLostWorker
 	}
 }
+
+// Ousts reports whether a further copy would replace the job's first run, and not its copy. The copy may be healthy and
+// merely long, or on a sick machine too, and nothing tells which. Giving up a sick holder covers both, so it need not wait.
+// Jobs that save need no such rule, since a copy that is replaced keeps its progress.
+func (l Limits) Ousts(job *Job) bool { return job.Copy != 0 && job.IsOnSickWorker && l.Quiet == Never }
 
 // IsSlow reports whether a job is behind for another reason than its silence or a lost connection. A copy that is made only for those yields to its holder's next save.
 func (l Limits) IsSlow(job *Job) bool {
@@ -82,7 +89,8 @@ type Findings struct {
 	Lengths, Gaps   Spans
 	// Spent and Silences are those of the running jobs.
 	Spent, Silences Spans
-	SlowWorkers     []uint64
+	// SickWorkers are among the slow ones.
+	SlowWorkers, SickWorkers []uint64
 	// Behind are the jobs that the survey's limits want copied, those furthest behind first.
 	Behind []Job
 }

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Findings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Finished)
 	o = msgp.AppendUint64(o, z.Saves)
 	o, err = z.Lengths.MarshalMsg(o)
@@ -37,11 +37,15 @@ func (z *Findings) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.SlowWorkers {
 		o = msgp.AppendUint64(o, z.SlowWorkers[za0001])
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SickWorkers)))
+	for za0002 := range z.SickWorkers {
+		o = msgp.AppendUint64(o, z.SickWorkers[za0002])
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Behind)))
-	for za0002 := range z.Behind {
-		o, err = z.Behind[za0002].MarshalMsg(o)
+	for za0003 := range z.Behind {
+		o, err = z.Behind[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Behind", za0002)
+			err = msgp.WrapError(err, "Behind", za0003)
 			return
 		}
 	}
@@ -56,8 +60,8 @@ func (z *Findings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	z.Finished, bts, err = msgp.ReadUint64Bytes(bts)
@@ -111,18 +115,36 @@ func (z *Findings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0003 uint32
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
+		err = msgp.WrapError(err, "SickWorkers")
+		return
+	}
+	if cap(z.SickWorkers) >= int(zb0003) {
+		z.SickWorkers = (z.SickWorkers)[:zb0003]
+	} else {
+		z.SickWorkers = make([]uint64, zb0003)
+	}
+	for za0002 := range z.SickWorkers {
+		z.SickWorkers[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SickWorkers", za0002)
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
 		err = msgp.WrapError(err, "Behind")
 		return
 	}
-	if cap(z.Behind) >= int(zb0003) {
-		z.Behind = (z.Behind)[:zb0003]
+	if cap(z.Behind) >= int(zb0004) {
+		z.Behind = (z.Behind)[:zb0004]
 	} else {
-		z.Behind = make([]Job, zb0003)
+		z.Behind = make([]Job, zb0004)
 	}
-	for za0002 := range z.Behind {
-		bts, err = z.Behind[za0002].UnmarshalMsg(bts)
+	for za0003 := range z.Behind {
+		bts, err = z.Behind[za0003].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Behind", za0002)
+			err = msgp.WrapError(err, "Behind", za0003)
 			return
 		}
 	}
@@ -132,9 +154,9 @@ func (z *Findings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Findings) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Lengths.Msgsize() + z.Gaps.Msgsize() + z.Spent.Msgsize() + z.Silences.Msgsize() + msgp.ArrayHeaderSize + (len(z.SlowWorkers) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
-	for za0002 := range z.Behind {
-		s += z.Behind[za0002].Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Lengths.Msgsize() + z.Gaps.Msgsize() + z.Spent.Msgsize() + z.Silences.Msgsize() + msgp.ArrayHeaderSize + (len(z.SlowWorkers) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.SickWorkers) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0003 := range z.Behind {
+		s += z.Behind[za0003].Msgsize()
 	}
 	return
 }
@@ -142,14 +164,15 @@ func (z *Findings) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Job) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, z.Holder)
 	o = msgp.AppendUint64(o, z.Worker)
 	o = msgp.AppendUint64(o, z.Age)
 	o = msgp.AppendUint64(o, z.Spent)
 	o = msgp.AppendUint64(o, z.Silence)
 	o = msgp.AppendBool(o, z.IsOnSlowWorker)
+	o = msgp.AppendBool(o, z.IsOnSickWorker)
 	o = msgp.AppendBool(o, z.HasLostWorker)
 	o = msgp.AppendUint64(o, z.Copy)
 	o = msgp.AppendUint64(o, z.Copier)
@@ -166,8 +189,8 @@ func (z *Job) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
 		return
 	}
 	z.Holder, bts, err = msgp.ReadUint64Bytes(bts)
@@ -198,6 +221,11 @@ func (z *Job) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.IsOnSlowWorker, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "IsOnSlowWorker")
+		return
+	}
+	z.IsOnSickWorker, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsOnSickWorker")
 		return
 	}
 	z.HasLostWorker, bts, err = msgp.ReadBoolBytes(bts)
@@ -231,7 +259,7 @@ func (z *Job) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Job) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 

@@ -20,7 +20,7 @@ const (
 	shortestPeriod = straggler.ShortestPeriod * time.Millisecond
 	// A round goes on without the shards that have not answered within roundTimeout.
 	roundTimeout = time.Second
-	// restPerJob spaces the rounds of a large fleet, since each has the shards look at all its running jobs.
+	// restPerJob spaces the rounds of a large fleet, whose shards renew their findings slowly, and send long ones.
 	restPerJob = 2 * time.Microsecond
 	// A scout without takers keeps what it knows for this long.
 	linger = 10 * time.Second
@@ -69,7 +69,8 @@ type Offer struct {
 
 // Command returns the one that makes an attempt on the offer.
 func (o *Offer) Command(attempt command.Request, lease wire.Lease) *command.ClaimCopy {
-	return &command.ClaimCopy{Request: attempt, Holder: o.Holder, Replaces: o.Copy, Lease: lease, Yields: !o.scout.limits.IsSlow(&o.Job)}
+	limits := o.scout.limits
+	return &command.ClaimCopy{Request: attempt, Holder: o.Holder, Replaces: o.Copy, Lease: lease, Yields: !limits.IsSlow(&o.Job), Ousts: limits.Ousts(&o.Job)}
 }
 
 // Missed tells the scout that its list of that shard's jobs is stale, as it is when another gateway has the same.
@@ -99,6 +100,8 @@ type scout struct {
 	// offers are the jobs of the last round that have yet to find a taker, and slow has the workers that it found to be.
 	offers []*Offer
 	slow   map[uint64]bool
+	// sick goes to all shards, since a worker may have shown on one what its last job on another cannot.
+	sick []uint64
 	// idleSince is when it first found a taker idle, and usedAt when it last had one.
 	idleSince, usedAt time.Duration
 	isOfferDue        bool
@@ -148,7 +151,7 @@ func (s *scout) beginRound() {
 		s.idleSince = g.Now()
 	}
 	r := &round{scout: s, slow: map[uint64]bool{}}
-	ask := &command.FindStragglers{Query: command.Query{Space: s.key.space, Pattern: []byte(s.key.pattern)}, Limits: s.limits}
+	ask := &command.FindStragglers{Query: command.Query{Space: s.key.space, Pattern: []byte(s.key.pattern)}, Limits: s.limits, SickWorkers: s.sick}
 	for _, shard := range oldest.Value.(Taker).Shards() {
 		if !g.Links.IsStuck(shard) {
 			r.calls = append(r.calls, g.Links.Call(shard, ask, func(a *command.Answer) { r.answered(shard, a) }))
@@ -173,6 +176,7 @@ func (r *round) answered(shard uint32, a *command.Answer) {
 	var found straggler.Findings
 	if a.Outcome.Status == command.Done && wire.Decode(a.Body, &found) == nil {
 		r.found.Add(&found)
+		r.found.SickWorkers = append(r.found.SickWorkers, found.SickWorkers...)
 		for _, worker := range found.SlowWorkers {
 			r.slow[worker] = true
 		}
@@ -197,6 +201,7 @@ func (r *round) end() {
 			g.Links.Withdraw(call, nil)
 		}
 	}
+	s.sick = slices.Compact(slices.Sorted(slices.Values(r.found.SickWorkers)))
 	offers := slices.DeleteFunc(r.offers, func(o *Offer) bool { return !limits.Wants(&o.Job) })
 	slices.SortFunc(offers, func(a, b *Offer) int { return straggler.Compare(a.Job, b.Job) })
 	s.describeHolders(offers, func() {

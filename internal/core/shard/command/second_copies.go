@@ -15,6 +15,8 @@ import (
 type FindStragglers struct {
 	Query
 	Limits straggler.Limits
+	// SickWorkers are those that the last round has found on any shard.
+	SickWorkers []uint64
 }
 
 // ClaimCopy is an attempt of a claim that waits, and makes a second claim on a running job. It misses unless
@@ -25,6 +27,8 @@ type ClaimCopy struct {
 	Lease            wire.Lease
 	// Yields lets the holder's next save end the copy, unless the copy has saved first.
 	Yields bool
+	// Ousts ends the first claim instead of the second, which takes its place.
+	Ousts bool
 	// Secret is the new claim's. The leader sets it.
 	Secret uint64
 }

@@ -45,8 +45,8 @@ func (z Break) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ClaimCopy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Request.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Request")
@@ -60,6 +60,7 @@ func (z *ClaimCopy) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Yields)
+	o = msgp.AppendBool(o, z.Ousts)
 	o = msgp.AppendUint64(o, z.Secret)
 	return
 }
@@ -72,8 +73,8 @@ func (z *ClaimCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Request.UnmarshalMsg(bts)
@@ -101,6 +102,11 @@ func (z *ClaimCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Yields")
 		return
 	}
+	z.Ousts, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ousts")
+		return
+	}
 	z.Secret, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Secret")
@@ -112,15 +118,15 @@ func (z *ClaimCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ClaimCopy) Msgsize() (s int) {
-	s = 1 + z.Request.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Lease.Msgsize() + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + z.Request.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Lease.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *FindStragglers) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Query.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Query")
@@ -130,6 +136,10 @@ func (z *FindStragglers) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Limits")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SickWorkers)))
+	for za0001 := range z.SickWorkers {
+		o = msgp.AppendUint64(o, z.SickWorkers[za0001])
 	}
 	return
 }
@@ -142,8 +152,8 @@ func (z *FindStragglers) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = z.Query.UnmarshalMsg(bts)
@@ -156,13 +166,31 @@ func (z *FindStragglers) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Limits")
 		return
 	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SickWorkers")
+		return
+	}
+	if cap(z.SickWorkers) >= int(zb0002) {
+		z.SickWorkers = (z.SickWorkers)[:zb0002]
+	} else {
+		z.SickWorkers = make([]uint64, zb0002)
+	}
+	for za0001 := range z.SickWorkers {
+		z.SickWorkers[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SickWorkers", za0001)
+			return
+		}
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FindStragglers) Msgsize() (s int) {
-	s = 1 + z.Query.Msgsize() + z.Limits.Msgsize()
+	s = 1 + z.Query.Msgsize() + z.Limits.Msgsize() + msgp.ArrayHeaderSize + (len(z.SickWorkers) * (msgp.Uint64Size))
 	return
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/leader/quota"
 	"github.com/shardline/shardline/internal/core/shard/leader/records"
 	"github.com/shardline/shardline/internal/core/shard/leader/rounds"
+	"github.com/shardline/shardline/internal/core/shard/leader/surveys"
 	"github.com/shardline/shardline/internal/core/shard/leader/values"
 	"github.com/shardline/shardline/internal/core/shard/leader/walks"
 	"github.com/shardline/shardline/internal/core/shard/leader/wide"
@@ -56,6 +57,7 @@ func (l *leader) wire(number uint64) {
 		{start: l.rounds.Advance, flush: l.rounds.Advance, tick: l.rounds.Tick},
 		{start: l.delays.Start, flush: l.delays.Flush},
 		{flush: l.quotas.Flush, tick: l.quotas.Tick},
+		{tick: l.surveys.Tick},
 		{tick: l.values.Tick},
 		{tick: l.followPending},
 		{flush: l.flushFences},
@@ -124,6 +126,7 @@ func (l *leader) connect(number uint64) {
 		Widened:        l.wide.Widened,
 		SendOrders:     l.wide.SendOrders,
 	})
+	l.surveys = surveys.New(term, surveys.Needs{HasLostWorker: l.leases.HasLostWorker, MayStartJobOf: l.mayStartJobOf})
 	l.values = values.New(term, values.Needs{FollowRecovery: l.wide.FollowRecovery})
 	l.walks = walks.New(term, &h.walks, walks.Needs{
 		CountWaiters: l.match.CountWaiters,
@@ -154,6 +157,7 @@ func installFeatures() {
 	install(quota.Handlers, func(l *leader) *quota.Leader { return &l.quotas })
 	install(records.Handlers, func(l *leader) *records.Leader { return &l.records })
 	install(rounds.Handlers, func(l *leader) *rounds.Leader { return &l.rounds })
+	install(surveys.Handlers, func(l *leader) *surveys.Leader { return &l.surveys })
 	install(values.Handlers, func(l *leader) *values.Leader { return &l.values })
 	install(walks.Handlers, func(l *leader) *walks.Leader { return &l.walks })
 	install(wide.Handlers, func(l *leader) *wide.Leader { return &l.wide })

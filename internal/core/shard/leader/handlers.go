@@ -63,8 +63,7 @@ func init() {
 		command.KindRequeue:     {serve: typed(l.serveRequeue)},
 
 		// Second copies
-		command.KindFindStragglers: {serve: typed(l.findStragglers)},
-		command.KindClaimCopy:      {describe: typed(l.describeCopy), serve: typed(l.serveClaimCopy)},
+		command.KindClaimCopy: {describe: typed(l.describeCopy), serve: typed(l.serveClaimCopy)},
 
 		command.KindAdvance: {serve: l.propose, diskFull: typed(l.withholdAdvance)},
 

@@ -1,50 +1,8 @@
 package leader
 
-import (
-	"slices"
+import "github.com/shardline/shardline/internal/core/shard/command"
 
-	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
-	"github.com/shardline/shardline/internal/core/shard/machine"
-	"github.com/shardline/shardline/internal/core/straggler"
-	"github.com/shardline/shardline/internal/protocol/tuple"
-	"github.com/shardline/shardline/internal/protocol/wire"
-)
-
-// A leader keeps no state for second copies. A gateway's scout chooses them, and the machine checks that choice when it is applied.
-
-// surveyCost is the budget that a survey's look at one claim uses up.
-const surveyCost = 4
-
-// findStragglers needs no read barrier, since a stale answer can only make an attempt miss.
-func (l *leader) findStragglers(c *call, asked *command.FindStragglers) {
-	pattern := tuple.MustParsePattern(c.Pattern)
-	survey := straggler.NewSurvey(asked.Limits, l.machine.JobRecords(c.Space, pattern))
-	walk := l.machine.WalkMatches(c.Space, pattern, func(claim *machine.Claim) {
-		if claim.Lease().SecondCopies {
-			job := l.machine.DescribeRun(claim, l.term.Links.Clock.Now())
-			job.HasLostWorker = l.leases.HasLostWorker(claim.Secret())
-			survey.Visit(job)
-		}
-	})
-	c.Ticket.Await(c)
-	var step func()
-	step = func() {
-		budget := kernel.StepBudget / surveyCost
-		hasEnded := walk.Step(&budget)
-		switch l.term.Spend(kernel.StepBudget - budget*surveyCost); {
-		case c.EndsIfWithdrawn():
-			walk.Stop()
-		case !hasEnded:
-			l.term.QueueSearch(step)
-		default:
-			found := survey.End()
-			found.Behind = slices.DeleteFunc(found.Behind, func(job straggler.Job) bool { return !l.mayCopyJob(job.Holder) })
-			c.Reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: wire.Append(nil, found)})
-		}
-	}
-	l.term.QueueSearch(step)
-}
+// A gateway's scout chooses second copies from what package surveys finds, and the machine checks that choice when it is applied.
 
 // mayCopyJob applies to a copy what would keep its job from being claimed.
 func (l *leader) mayCopyJob(holder uint64) bool {

@@ -25,7 +25,7 @@ func (m *Machine) claimCopy(c *command.ClaimCopy, _ *command.Pick) command.Outco
 		pair.Holder != c.Holder || pair.Copy != c.Replaces || pair.IsOutOfTries || m.hasMostClaims(c.Space) {
 		return command.Outcome{Status: command.Missed}
 	}
-	if pair.HasSaved { // The earlier copy is the run that the new one descends from.
+	if pair.HasSaved || c.Ousts && pair.Copy != 0 { // The earlier copy is the better run, or the one that the new one descends from.
 		holder = m.copyOf(holder)
 		m.promoteCopy(holder, m.holderOf(holder).Note())
 	}
@@ -254,7 +254,7 @@ func (m *Machine) winJob(claim *Claim) {
 	}
 	m.noteInRecords(claim.Bag(), func(r *straggler.Record) {
 		if r.Finish(&run); other != nil {
-			r.Outrun(other)
+			r.Outrun(other, &run)
 		}
 	})
 }
