@@ -313,7 +313,7 @@ func (m *model) survey() {
 	if m.neverOusts {
 		clear(m.record.beaten)
 	}
-	s, visited := NewSurvey(m.known, map[uint64]bool{}, []*Record{&m.record}), map[uint64]Job{}
+	s, visited := NewSurvey(m.known, Suspects{}, []*Record{&m.record}), map[uint64]Job{}
 	for _, holder := range slices.Backward(slices.Sorted(maps.Keys(m.running))) { // A shard visits the newest first.
 		j := m.running[holder]
 		seen := m.describe(j.holder)
@@ -413,7 +413,9 @@ func campaigns(shrink int) []campaign {
 	return []campaign{
 		short, bundles, long,
 		vary(short, "four jobs a slot", func(c *campaign) { c.work, c.machineSlots = 40*second, 32 }),
-		vary(short, "a large fleet, few long jobs", func(c *campaign) { c.sigma, c.work, c.machineSlots, c.slots, c.lifetime = 0.6, 60*second, 64, 600_000/shrink, 0 }),
+		vary(short, "a large fleet, few long jobs", func(c *campaign) {
+			c.sigma, c.work, c.machineSlots, c.slots, c.lifetime = 0.6, 60*second, 64, 600_000/shrink, 0
+		}),
 		vary(short, "one job a slot", func(c *campaign) { c.work, c.machineSlots, c.slots = 10*second, 32, 30_000 }),
 		vary(short, "one slot a machine", func(c *campaign) { c.machineSlots = 1 }),
 		vary(short, "half the slots idle", func(c *campaign) { c.trickle, c.work = 0.5, 5*minute }),

@@ -2,13 +2,14 @@ package straggler
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
 //msgp:tuple Record
-//msgp:ignore Survey
+//msgp:ignore Survey Suspects
 
 const (
 	// Counts are halved when they reach remembered. That is far more than the running jobs of a
@@ -19,8 +20,8 @@ const (
 	slowMeans, longestMeans, slowScore, highestScore = 2, 5, 4, 16
 	// scoredWorkers bounds each of a record's two generations of scores.
 	scoredWorkers = 1 << 14
-	// MostListed bounds each list of a survey.
-	MostListed = 256
+	// MostListed bounds the jobs that a survey lists, and mostSuspects the workers.
+	MostListed, mostSuspects = 256, 2048
 	// mostKept bounds the jobs that a survey keeps for later lists.
 	mostKept = 32 * MostListed
 )
@@ -95,30 +96,61 @@ func (r *Record) addScore(worker uint64, change float32) {
 	}
 }
 
+// Suspects has the workers that some shard has found to be slow, and says whether each is sick too. Workers move between
+// shards, so the one that has a worker's last jobs often knows nothing else of it.
+type Suspects map[uint64]bool
+
+// Add takes in the lists of some findings.
+func (s Suspects) Add(slow, sick []uint64) {
+	for _, worker := range slow {
+		if !s[worker] {
+			s[worker] = false
+		}
+	}
+	for _, worker := range sick {
+		s[worker] = true
+	}
+}
+
+// Lists returns the slow workers and the sick ones, in order.
+func (s Suspects) Lists() (slow, sick []uint64) {
+	slow = slices.Sorted(maps.Keys(s))
+	slow = slow[:min(len(slow), mostSuspects)]
+	return slow, slices.DeleteFunc(slices.Clone(slow), func(worker uint64) bool { return !s[worker] })
+}
+
 // Survey looks through one shard's running jobs.
 type Survey struct {
-	limits  Limits
-	records []*Record
-	// sick has the workers that any shard has found to be.
-	sick  map[uint64]bool
-	found Findings
+	limits   Limits
+	records  []*Record
+	suspects Suspects
+	found    Findings
 	// behind are the jobs that may want a copy. End puts those furthest behind first.
 	behind []Job
 	// running has what the running jobs add to their workers' scores.
 	running map[uint64]float32
 }
 
-// NewSurvey begins a survey of the jobs whose past is in these records. It keeps sick, and adds to it.
-func NewSurvey(limits Limits, sick map[uint64]bool, records []*Record) *Survey {
-	return &Survey{limits: limits, sick: sick, records: records, running: map[uint64]float32{}}
+// NewSurvey begins a survey of the jobs whose past is in these records. It keeps suspects, and adds to them.
+func NewSurvey(limits Limits, suspects Suspects, records []*Record) *Survey {
+	return &Survey{limits: limits, suspects: suspects, records: records, running: map[uint64]float32{}}
 }
 
-func (s *Survey) isSlow(worker uint64) bool {
+// score is what this shard knows of a worker.
+func (s *Survey) score(worker uint64) float32 {
 	score := s.running[worker]
 	for _, r := range s.records {
 		score += r.scores[worker] + r.olderScores[worker]
 	}
-	return score > slowScore
+	return score
+}
+
+// isSlow lets a dozen usual jobs clear a suspect, since the shard that has named it may never see it again.
+func (s *Survey) isSlow(worker uint64) bool {
+	if _, isSuspect := s.suspects[worker]; isSuspect {
+		return s.score(worker)+highestScore > slowScore
+	}
+	return s.score(worker) > slowScore
 }
 
 // Visit takes in a running job.
@@ -145,21 +177,16 @@ func (s *Survey) End() {
 		f.Add(&Findings{Finished: r.Finished, Saves: r.Saves, Lengths: r.Lengths, Gaps: r.Gaps})
 		scores = append(scores, r.scores, r.olderScores)
 	}
+	own := Suspects{}
 	for _, some := range scores {
 		for worker, score := range some {
-			if score > 0 && s.isSlow(worker) {
-				f.SlowWorkers = append(f.SlowWorkers, worker)
+			if score > 0 && s.score(worker) > slowScore {
+				own[worker] = slices.ContainsFunc(s.records, func(r *Record) bool { return r.beaten[worker] })
 			}
 		}
 	}
-	slices.Sort(f.SlowWorkers)
-	f.SlowWorkers = slices.Compact(f.SlowWorkers)
-	for _, worker := range f.SlowWorkers {
-		if slices.ContainsFunc(s.records, func(r *Record) bool { return r.beaten[worker] }) {
-			s.sick[worker], f.SickWorkers = true, append(f.SickWorkers, worker)
-		}
-	}
-	f.SlowWorkers, f.SickWorkers = f.SlowWorkers[:min(len(f.SlowWorkers), MostListed)], f.SickWorkers[:min(len(f.SickWorkers), MostListed)]
+	f.SlowWorkers, f.SickWorkers = own.Lists()
+	s.suspects.Add(nil, f.SickWorkers)
 
 	s.behind = slices.DeleteFunc(s.behind, func(job Job) bool { return !s.limits.Wants(s.judge(&job)) })
 	slices.SortFunc(s.behind, Compare)
@@ -167,7 +194,8 @@ func (s *Survey) End() {
 }
 
 func (s *Survey) judge(job *Job) *Job {
-	job.IsOnSlowWorker, job.IsOnSickWorker = s.isSlow(job.Worker), s.sick[job.Worker]
+	job.IsOnSlowWorker = s.isSlow(job.Worker)
+	job.IsOnSickWorker = job.IsOnSlowWorker && s.suspects[job.Worker]
 	return job
 }
 

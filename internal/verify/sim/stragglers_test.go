@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -206,5 +207,26 @@ func TestAHolderWhoseStateWasReplacedCostsNoTryAndDropsNoState(t *testing.T) {
 		notes := l.worker.must(l.task, wire.Request{Op: wire.OpClaim, Pattern: anyJob}).Notes
 		l.require(len(notes) == 1 && notes[0].Saved != nil && notes[0].Failures == 0, "a late run has cost its job a try or its state", func() string { return fmt.Sprint(notes) })
 		l.require(read.Code == string(errcode.ClaimLost) && released.Code == "", "the late run has not given way", func() string { return read.Code + ", " + released.Code })
+	})
+}
+
+// The job may be merely long, so its first copy must go on. The sick machine's run makes room for the next.
+func TestAFurtherCopyReplacesASickHolderAndNotItsCopy(t *testing.T) {
+	playStragglers(t, func(l *leaseScript) {
+		l.finish(l.claim(withCopies))
+		l.finish(l.claim(withCopies))
+		sick, healthy := l.worker, l.newClientAt(l.other)
+		sick.must(l.task, wire.Request{Op: wire.OpOut, Tuples: slices.Repeat(encode("job", 0), 2)})
+		holders := []wire.ClaimID{l.claim(withCopies), l.claim(withCopies)}
+		l.pass(5 * time.Second)
+		won := l.requireCopy(l.claimOrCopy(healthy), 10*time.Second)
+		long := l.requireCopy(l.claimOrCopy(healthy), 10*time.Second)
+		healthy.must(l.task, wire.Request{Op: wire.OpFinish, Claim: &won})
+		l.requireCopy(l.claimOrCopy(l.newClientAt(l.other)), 20*time.Second)
+
+		isInForce := func(claim wire.ClaimID) bool {
+			return healthy.do(l.task, wire.Request{Op: wire.OpRenew, Space: l.space, Claim: &claim}).Code == ""
+		}
+		l.require(isInForce(long) && !slices.ContainsFunc(holders, isInForce) && l.claimed() == 1, "the healthy run was given up", l.openCalls)
 	})
 }

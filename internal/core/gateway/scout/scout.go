@@ -99,9 +99,7 @@ type scout struct {
 	limits straggler.Limits
 	// offers are the jobs of the last round that have yet to find a taker, and slow has the workers that it found to be.
 	offers []*Offer
-	slow   map[uint64]bool
-	// sick goes to all shards, since a worker may have shown on one what its last job on another cannot.
-	sick []uint64
+	slow   straggler.Suspects
 	// idleSince is when it first found a taker idle, and usedAt when it last had one.
 	idleSince, usedAt time.Duration
 	isOfferDue        bool
@@ -150,8 +148,9 @@ func (s *scout) beginRound() {
 	case s.idleSince == 0:
 		s.idleSince = g.Now()
 	}
-	r := &round{scout: s, slow: map[uint64]bool{}}
-	ask := &command.FindStragglers{Query: command.Query{Space: s.key.space, Pattern: []byte(s.key.pattern)}, Limits: s.limits, SickWorkers: s.sick}
+	r := &round{scout: s, slow: straggler.Suspects{}}
+	ask := &command.FindStragglers{Query: command.Query{Space: s.key.space, Pattern: []byte(s.key.pattern)}, Limits: s.limits}
+	ask.SlowWorkers, ask.SickWorkers = s.slow.Lists()
 	for _, shard := range oldest.Value.(Taker).Shards() {
 		if !g.Links.IsStuck(shard) {
 			r.calls = append(r.calls, g.Links.Call(shard, ask, func(a *command.Answer) { r.answered(shard, a) }))
@@ -168,7 +167,7 @@ type round struct {
 	answers  int
 	found    straggler.Findings
 	offers   []*Offer
-	slow     map[uint64]bool
+	slow     straggler.Suspects
 	hasEnded bool
 }
 
@@ -176,10 +175,7 @@ func (r *round) answered(shard uint32, a *command.Answer) {
 	var found straggler.Findings
 	if a.Outcome.Status == command.Done && wire.Decode(a.Body, &found) == nil {
 		r.found.Add(&found)
-		r.found.SickWorkers = append(r.found.SickWorkers, found.SickWorkers...)
-		for _, worker := range found.SlowWorkers {
-			r.slow[worker] = true
-		}
+		r.slow.Add(found.SlowWorkers, found.SickWorkers)
 		for _, job := range found.Behind {
 			r.offers = append(r.offers, &Offer{Shard: shard, Job: job, scout: r.scout, foundAt: r.scout.gateway.Now()})
 		}
@@ -201,7 +197,6 @@ func (r *round) end() {
 			g.Links.Withdraw(call, nil)
 		}
 	}
-	s.sick = slices.Compact(slices.Sorted(slices.Values(r.found.SickWorkers)))
 	offers := slices.DeleteFunc(r.offers, func(o *Offer) bool { return !limits.Wants(&o.Job) })
 	slices.SortFunc(offers, func(a, b *Offer) int { return straggler.Compare(a.Job, b.Job) })
 	s.describeHolders(offers, func() {
@@ -265,7 +260,8 @@ func (s *scout) offer() (offered int) {
 			taker := s.takers.Front().Value.(Taker)
 			s.takers.MoveToBack(s.takers.Front())
 			w := taker.Worker()
-			seen := straggler.Taker{Worker: w.ID, SharesHost: w.Host == o.host, HasFinished: w.HasFinished, IsSlow: s.slow[w.ID]}
+			_, isSlow := s.slow[w.ID]
+			seen := straggler.Taker{Worker: w.ID, SharesHost: w.Host == o.host, HasFinished: w.HasFinished, IsSlow: isSlow}
 			if s.limits.Suits(&o.Job, seen, uint64((now-o.foundAt).Milliseconds())) && taker.IsIdle() {
 				if choices++; seen.Doubt(&o.Job) < leastDoubt {
 					chosen, leastDoubt = taker, seen.Doubt(&o.Job)

@@ -15,8 +15,8 @@ import (
 type FindStragglers struct {
 	Query
 	Limits straggler.Limits
-	// SickWorkers are those that the last round has found on any shard.
-	SickWorkers []uint64
+	// These are the workers that the last round has found on any shard.
+	SlowWorkers, SickWorkers []uint64
 }
 
 // ClaimCopy is an attempt of a claim that waits, and makes a second claim on a running job. It misses unless

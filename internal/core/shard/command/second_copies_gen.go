@@ -125,8 +125,8 @@ func (z *ClaimCopy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FindStragglers) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Query.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Query")
@@ -137,9 +137,13 @@ func (z *FindStragglers) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Limits")
 		return
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SlowWorkers)))
+	for za0001 := range z.SlowWorkers {
+		o = msgp.AppendUint64(o, z.SlowWorkers[za0001])
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.SickWorkers)))
-	for za0001 := range z.SickWorkers {
-		o = msgp.AppendUint64(o, z.SickWorkers[za0001])
+	for za0002 := range z.SickWorkers {
+		o = msgp.AppendUint64(o, z.SickWorkers[za0002])
 	}
 	return
 }
@@ -152,8 +156,8 @@ func (z *FindStragglers) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.Query.UnmarshalMsg(bts)
@@ -169,18 +173,36 @@ func (z *FindStragglers) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
+		err = msgp.WrapError(err, "SlowWorkers")
+		return
+	}
+	if cap(z.SlowWorkers) >= int(zb0002) {
+		z.SlowWorkers = (z.SlowWorkers)[:zb0002]
+	} else {
+		z.SlowWorkers = make([]uint64, zb0002)
+	}
+	for za0001 := range z.SlowWorkers {
+		z.SlowWorkers[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SlowWorkers", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
 		err = msgp.WrapError(err, "SickWorkers")
 		return
 	}
-	if cap(z.SickWorkers) >= int(zb0002) {
-		z.SickWorkers = (z.SickWorkers)[:zb0002]
+	if cap(z.SickWorkers) >= int(zb0003) {
+		z.SickWorkers = (z.SickWorkers)[:zb0003]
 	} else {
-		z.SickWorkers = make([]uint64, zb0002)
+		z.SickWorkers = make([]uint64, zb0003)
 	}
-	for za0001 := range z.SickWorkers {
-		z.SickWorkers[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+	for za0002 := range z.SickWorkers {
+		z.SickWorkers[za0002], bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "SickWorkers", za0001)
+			err = msgp.WrapError(err, "SickWorkers", za0002)
 			return
 		}
 	}
@@ -190,7 +212,7 @@ func (z *FindStragglers) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FindStragglers) Msgsize() (s int) {
-	s = 1 + z.Query.Msgsize() + z.Limits.Msgsize() + msgp.ArrayHeaderSize + (len(z.SickWorkers) * (msgp.Uint64Size))
+	s = 1 + z.Query.Msgsize() + z.Limits.Msgsize() + msgp.ArrayHeaderSize + (len(z.SlowWorkers) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.SickWorkers) * (msgp.Uint64Size))
 	return
 }
 

@@ -50,6 +50,11 @@ var secondCopyBugs = []Bug{
 		test:  inSimulatedCopies("hung runs hold up the end"),
 	},
 	{
+		Name:  "sick-holder-outlasts-a-healthy-copy",
+		edits: []edit{{secondCopiesFile, " || c.Ousts && pair.Copy != 0", ""}},
+		test:  goTest{"./internal/verify/sim", "TestAFurtherCopyReplacesASickHolderAndNotItsCopy", "the healthy run was given up"},
+	},
+	{
 		Name:  "failing-copies-never-wait",
 		edits: []edit{{stragglerFile, "promptCopies = 3", "promptCopies = 1 << 20"}},
 		test:  goTest{"./internal/verify/sim", "TestIdleSlotsCostNothingAndCopiesThatAlwaysFailAreFew", "not bounded"},

@@ -60,9 +60,9 @@ type key struct {
 type shared struct {
 	// last is the latest that has ended, or nil.
 	last *straggler.Survey
-	// limits are the latest that a gateway has known, and sick has the workers that gateways have named since the last walk began.
-	limits straggler.Limits
-	sick   map[uint64]bool
+	// limits are the latest that a gateway has known, and suspects are those that gateways have named since the last walk began.
+	limits   straggler.Limits
+	suspects straggler.Suspects
 	// waiting are the calls that the present walk will answer.
 	waiting   []*kernel.Call
 	isWalking bool
@@ -72,15 +72,13 @@ type shared struct {
 func (l *Leader) serve(c *kernel.Call, asked *command.FindStragglers) {
 	s := l.all[key{c.Space, string(c.Pattern)}]
 	if s == nil {
-		s = &shared{limits: straggler.Unknown, sick: map[uint64]bool{}}
+		s = &shared{limits: straggler.Unknown, suspects: straggler.Suspects{}}
 		l.all[key{c.Space, string(c.Pattern)}] = s
 	}
 	if asked.Limits != straggler.Unknown {
 		s.limits = asked.Limits
 	}
-	for _, worker := range asked.SickWorkers {
-		s.sick[worker] = true
-	}
+	s.suspects.Add(asked.SlowWorkers, asked.SickWorkers)
 	switch {
 	case !s.isWalking && l.Now() >= s.restUntil:
 		l.beginWalk(s, c.Space, tuple.MustParsePattern(slices.Clone(c.Pattern)))
@@ -93,8 +91,8 @@ func (l *Leader) serve(c *kernel.Call, asked *command.FindStragglers) {
 }
 
 func (l *Leader) beginWalk(s *shared, space uint64, pattern *tuple.Pattern) {
-	survey := straggler.NewSurvey(s.limits, s.sick, l.Machine.JobRecords(space, pattern))
-	s.isWalking, s.sick = true, map[uint64]bool{}
+	survey := straggler.NewSurvey(s.limits, s.suspects, l.Machine.JobRecords(space, pattern))
+	s.isWalking, s.suspects = true, straggler.Suspects{}
 	walk := l.Machine.WalkMatches(space, pattern, func(claim *machine.Claim) {
 		if claim.Lease().SecondCopies {
 			survey.Visit(l.describe(claim))
