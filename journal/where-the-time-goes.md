@@ -142,7 +142,7 @@ shardline bench fleet --campaign bundles --compress 240 --slots 50000 --work 20s
 ```
 
 One run began at 30.7 s, had a save confirmed at 32.6 s, and was stored at 36.8 s. The other began from nothing at 36.0 s, after its slot had waited for 34 s, and saved nothing. So there the late run was the stale one, and no progress was lost.
-That the two large runs had the same cause is inferred. **It is open as bug 2520, and has no case yet.** Either a run must not start on a claim that has been lost or overtaken, or the guarantee and the audit must count from when its claim was made. The audit is unchanged.
+That the two large runs had the same cause is inferred. It is [bug 2520](bugs/2520-late-run.md), which has been fixed since.
 
 ## After the first changes
 
