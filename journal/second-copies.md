@@ -87,7 +87,7 @@ A real run on 64 shards, with every run of its last ten jobs printed, showed why
 | Cause | Now |
 |---|---|
 | Workers move between shards, so the shard with a slow worker's last job often had no score for it. And 1% of sick machines do about 1% of the work, which pushes the late age out to the longest job. | Each round tells all shards of the workers that any has found slow. A dozen usual jobs on a shard clear a worker there. |
-| A copy was replaced after one and a half late ages, whether it was on a sick machine or merely long. | If the holder is slow, and has lost another job to a later run, **the holder** is replaced, after an eighth of a late age. That covers both cases, and stops no healthy run. In the model it adds 0.01 to 0.02 points of cost, and gains 0.00 to 0.03 longest jobs. |
+| A copy was replaced after one and a half late ages, whether it was on a sick machine or merely long. | If the holder is slow, and has lost another job to a later run, **the holder** is replaced, after a quarter of a late age. An eighth took one campaign of the model to 1.01% of needless copies, past its mark. That covers both cases, and stops no healthy run. |
 | Every gateway walked all claims, and gave up on a walk after a second. | Gateways share one walk for each pattern, after which the shard rests for 8 µs a claim. Meanwhile they get its findings at once, with the listed jobs looked at anew (`leader/surveys`). |
 
 A shard of 700,000 claims so finds a new straggler up to 6 s later than it could. The late age is still pushed out by sick machines.

@@ -62,7 +62,7 @@ var Unknown = Limits{Late: Never, Quiet: Never}
 func (l Limits) Wants(job *Job) bool {
 	switch {
 	case l.Ousts(job):
-		return job.Since>>job.Ended > max(l.Late/8, leastMillis)
+		return job.Since>>job.Ended > max(l.Late/4, leastMillis)
 	case job.Copy != 0:
 		return job.Since>>job.Ended > l.Late+l.Late/2 || job.Silence>>job.Ended > l.Quiet
 	case job.Ended >= promptCopies && job.Since>>(job.Ended-promptCopies) < max(min(l.Late, l.Quiet)/8, leastMillis):
