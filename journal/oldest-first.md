@@ -31,10 +31,10 @@ The shares overlap, since the others include their allocations. In a run with fa
 
 | What was late | Where its time went | Now |
 |---|---|---|
-| `top` and `rdp` by a range in the deep bag | Not traced. They wait for the disk many times in a row. | The new indexes. No breach since. |
-| Writes just under a quota, 12 s | A handover of room was refused for as long as the catalog kept changing, here during a drain. That needs no shortage of processors. | [Fixed](bugs/2620-quota-handover-chases-the-catalog.md) |
+| `top` and `rdp` by a range in the deep bag | Not traced. They wait for the disk many times in a row. | The new indexes. No breach since with default thresholds, but the case of 171 failed on one. |
+| Writes just under a quota, 12 s | A handover of room was refused for as long as the catalog kept changing, here during a drain. That needs no shortage of processors. | [Fixed](bugs/2620-quota-handover-chases-the-catalog.md). Moves and groups under a quota still took up to 6.6 s. |
 | An HTTP `move`, up to 12 s | Its retry found its own tuples set aside, logged a miss, and so undid the first try. | [Fixed](bugs/2621-repeated-move-undoes-its-shipment.md). It still breaks the bound in other ways. |
-| An HTTP `wait`, up to 11 s | Three rounds over all shards did not fit a try of 2 s, and a try keeps nothing of the last. | Two rounds, unless a stage is linked. No breach since. |
+| An HTTP `wait`, up to 11 s | Three rounds over all shards did not fit a try of 2 s, and a try keeps nothing of the last. | Two rounds, unless a stage is linked. **Still open:** up to 13 s in the long run. |
 | An HTTP `move` or `inp` that finds nothing, and an HTTP `top` or `count` | The same. A `move` also spends up to 1.5 s of each try on looking up its target. | **Open** |
 | Dropping or emptying a space | Two reads of the catalog, two of its entries and a write to every shard | One read fewer. **Still open.** |
 | Anything, just after a storm | The node that stayed up leads most shards for 3 to 5 s, with turns of 200 to 280 ms, while others are idle. | **Open** |
@@ -94,9 +94,11 @@ Runs marked "traced" had `--max-stall 60s`, so as to go on, and were stopped bef
 | 65af926e | Traced, three faults | 1873868697 | 100 | 39 | **Stalls** of up to 12 s, under a quota |
 | 65af926e | Unchanged | 2776971533 | 84 | 43 | **Failed,** on emptying a space |
 | 65af926e | Unchanged, five replicas | 3214688228 | 29 | 47 | **Failed,** on a group's last job over HTTP |
-| b863f3b8, which is 5b46fb50 before a rebase | Default, with `--duration 30m --max-stall 60s` | 949267575 | | | See below |
+| b863f3b8, which is 5b46fb50 before a rebase | Default, with `--duration 30m --max-stall 60s` | 949267575 | 1,830 | 40 | **Stalled** in 485 of its seconds, for up to 31 s. All else held through 155 faults, and the audit passed. |
+| 6a53e347 | The case of 171, beside that of 641 | 19649732 | 25 | Not measured | **Failed,** on an `rdp` in the deep bag |
+| 6a53e347 | The case of 641, beside that of 171 | | 170 | Not measured | Stopped for lack of time, with no verdict |
 
-**The long run** had no stall over 5 s in its first four minutes, for three of which the host withheld under 5%. The first came after 247 s, once that had passed 40%. Builds and tests shared its cores from the eighth minute on, mostly at the lowest priority.
+**The long run** had no stall over 5 s in its first four minutes, for three of which the host withheld under 5%. The first came after 247 s, once that had passed 40%. Builds and tests shared its cores from the eighth minute on, mostly at the lowest priority. HTTP requests were the oldest in 384 of the 485 seconds: moves in 203, and `inp` in 136. Those stalls were not traced, and nor was the fall of the rate from 1,300 to 850 requests a second at about the same stolen time. No long run had five replicas, and `TestShortForm` was not run.
 
 ## Overload
 
