@@ -12,7 +12,7 @@ succeed before any upload, and then lost all its results.
 and the backup have one code for both. A drain shares its takes, rounds, put-backs, acknowledgements and checks of the cluster, and has
 two small back ends, since a file can be added to and locked, and an object can be neither.
 
-Continuous backup can build on `Record`, a small object that is replaced on a condition. A whole backup still has fixed names.
+[Continuous backup](continuous-backup.md) builds on `Record`, a small object that is replaced on a condition, and has since replaced `Claim`.
 
 ## Committing a drain's part
 

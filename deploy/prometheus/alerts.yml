@@ -53,6 +53,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "No job of {{ $labels.bag }} in {{ $labels.space }} has finished for 30 minutes. Check the workers, and run `shardline status`."
+      - alert: ShardlineBackupLate
+        expr: min by (job) (shardline_backup_age_seconds) > 3 * max by (job) (shardline_backup_interval_seconds)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The last backup is {{ $value | humanizeDuration }} old, and drains wait for the next. Check `shardline backup --every`, or end the backups with `shardline backup --stop`."
       - alert: ShardlineUnstableLeaders
         expr: increase(shardline_elections_total[15m]) > 3 * (shardline_replicas + 1)
         for: 5m

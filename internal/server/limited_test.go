@@ -148,6 +148,7 @@ func tourCommands(t *testing.T, ask func(wire.Request) wire.Reply) {
 	}
 	ask(wire.Request{Op: wire.OpAdmin, Name: admin.GetStatus})
 	ask(wire.Request{Op: wire.OpAdmin, Name: admin.ListBags})
+	ask(wire.Request{Op: wire.OpAdmin, Name: admin.GetBackups})
 	order(admin.CreateSpace, admin.Space{Name: secondSpace, Keys: map[string]int{"job": 1}})
 	for _, command := range []string{admin.Pause, admin.Unpause} {
 		order(command, admin.PauseChange{Name: secondSpace, Pattern: encoded(t, `("job", ?int)`)})

@@ -32,7 +32,7 @@ func logChanges(log *slog.Logger, before, after *catalog.State) {
 		log.Info("a space was created", "space", space.name, "id", space.id)
 	}
 	for _, setting := range missingFrom(before.Settings, after.Settings) {
-		if !strings.HasPrefix(setting.Key, admin.DropPrefix) {
+		if !strings.HasPrefix(setting.Key, admin.DropPrefix) && setting.Key != admin.BackupMarkKey {
 			log.Info("a token or setting was made, changed or revoked", "key", setting.Key)
 		}
 	}

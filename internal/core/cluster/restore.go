@@ -31,6 +31,8 @@ type Seed struct {
 	Taken   time.Time
 	// Shards yield the chunks of each shard's snapshot. An error is the last item.
 	Shards []iter.Seq2[[]byte, error]
+	// Earlier, unless it is nil, returns the layers that a shard's snapshot refers to.
+	Earlier func(shard int) (*store.Layers, error)
 }
 
 // Restore fills a data folder that has never held a node. It blocks. random gives the new
@@ -83,7 +85,7 @@ func fill(f *folder.Folder, e *offline, seed Seed) error {
 		err = host.Close()
 	}
 	if err == nil {
-		err = importShards(e, engine, seed.Shards, header)
+		err = importShards(e, engine, seed, header)
 	}
 	if err = errors.Join(err, engine.Close()); err != nil {
 		return err
@@ -97,10 +99,16 @@ func fill(f *folder.Folder, e *offline, seed Seed) error {
 }
 
 // importShards installs the snapshots, and then replaces their headers.
-func importShards(e *offline, engine *store.Engine, snapshots []iter.Seq2[[]byte, error], header []byte) (err error) {
-	shards, headers := make([]*store.Shard, len(snapshots)), make([][]byte, len(snapshots))
-	for i, chunks := range snapshots {
+func importShards(e *offline, engine *store.Engine, seed Seed, header []byte) (err error) {
+	shards, headers := make([]*store.Shard, len(seed.Shards)), make([][]byte, len(seed.Shards))
+	for i, chunks := range seed.Shards {
 		importer, err := engine.Import(uint32(i))
+		if err == nil && seed.Earlier != nil {
+			var earlier *store.Layers
+			if earlier, err = seed.Earlier(i); err == nil {
+				importer.Upon(earlier)
+			}
+		}
 		for chunk, failure := range chunks {
 			if err = cmp.Or(err, failure); err == nil {
 				err = importer.Write(chunk)

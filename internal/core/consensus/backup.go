@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/env"
@@ -217,3 +218,17 @@ func (c *Cut) proven() bool {
 
 // CannotSave reports that the last checkpoint failed. Until one works, this node's share of a cut fails too.
 func (h *Host) CannotSave() bool { return h.checkpoints.failing }
+
+// Descends reports whether one checkpoint of a group has passed through the state of an earlier one, given their headers.
+// It compares landmarks, as replicas do to find a fork (forks.go), and answers no where those cannot tell.
+func Descends(encoded, earlier []byte) bool {
+	now, err := parseHeader(encoded)
+	then, earlierErr := parseHeader(earlier)
+	if err != nil || earlierErr != nil || now.Applied < then.Applied || len(now.Landmarks) == 0 || len(then.Landmarks) == 0 || LossBetween(then.Term, now.Term) {
+		return false
+	}
+	from := max(now.Landmarks[0].Index, then.Landmarks[0].Index)
+	apart := func(m landmark) bool { return m.Index < from || m.Index > then.Applied }
+	shared := slices.DeleteFunc(then.Landmarks, apart)
+	return len(shared) > 0 && slices.Equal(shared, slices.DeleteFunc(now.Landmarks, apart))
+}

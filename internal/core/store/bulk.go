@@ -43,12 +43,11 @@ func bulkRun(edits []edit) (n, size int) {
 	return n, size
 }
 
-// resolveBulk adds the bulk record that a partial snapshot refers to, from the replica's own checkpoint.
+// resolveBulk adds the bulk record that a partial snapshot refers to.
 func (im *Importer) resolveBulk(key []byte) error {
-	value, found, err := im.own.view.get(append(im.own.home.key(kindBulk), key...))
+	value, found, err := im.own.bulkRecord(key)
 	if err != nil {
-		im.own.view.disk.fail(err)
-		return classify(err)
+		return im.own.fail(err)
 	} else if !found {
 		return errLacksTuples
 	}
@@ -56,6 +55,10 @@ func (im *Importer) resolveBulk(key []byte) error {
 	im.key, im.unchecked = append(im.key[:homeBytes], key...), im.unchecked+len(value)
 	im.tables.add(edit{key: im.key, value: value})
 	return nil
+}
+
+func (x *Exporter) bulkRecord(key []byte) (value []byte, found bool, err error) {
+	return x.view.get(append(x.home.key(kindBulk), key...))
 }
 
 // GetLater is Get without holding the loop for the disk. It gives done the record as it is now, or nil, and may call it at once.

@@ -68,5 +68,5 @@
 // of an old block, its mask and its digest. Its value is end less first, the size of the BagKey
 // and that key, and a mask with a bit for each live tuple, by its number less first. Without a mask, it stands
 // for any number of blocks, all of whose tuples are live.
-// An entry of kind 125 stands for an old bulk record.
+// An entry of kind 125 stands for an old bulk record. Kinds 123 and 124 are for backups (increment.go).
 package store

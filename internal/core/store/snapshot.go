@@ -34,6 +34,8 @@ type Exporter struct {
 	oldBags  map[bagName]*oldBag
 	// firstNewBulk is the number below which a partial snapshot only refers to bulk records.
 	firstNewBulk uint64
+	// tellsLeftOut is set for a backup's layer.
+	tellsLeftOut bool
 }
 
 // Export starts a snapshot of the last checkpoint that has ended. The exporter
@@ -120,9 +122,16 @@ func (x *Exporter) Next(maxBytes int) (chunk []byte, last bool, err error) {
 	if x.splitting != nil {
 		chunk = x.appendPiece(chunk)
 	}
+	if x.tellsLeftOut {
+		chunk = appendPair(chunk, kindLeftOut, nil, appendVarints(nil, uint64(leftOut)))
+	}
 	last = len(x.kinds) == 0
+	return sealChunk(chunk, last), last, nil
+}
+
+func sealChunk(chunk []byte, last bool) []byte {
 	chunk = append(chunk, byte(flagNumber(last)))
-	return binary.BigEndian.AppendUint64(chunk, xxhash.Sum64(chunk)), last, nil
+	return binary.BigEndian.AppendUint64(chunk, xxhash.Sum64(chunk))
 }
 
 // Close ends the export.
@@ -141,8 +150,8 @@ type Importer struct {
 	whole  bool
 	// unchecked is what has come since CheckRoom last looked.
 	unchecked int
-	// own is the checkpoint that completes a partial snapshot, until the import ends.
-	own *Exporter
+	// own completes a partial snapshot, until the import ends.
+	own earlierState
 	// room is what CheckRoom has found, until the engine has it.
 	room room
 }
@@ -183,6 +192,12 @@ func (im *Importer) write(chunk []byte) error {
 		k, key, value := kind(d.number()), d.bytes(), d.bytes()
 		if k == kindPiece && !d.bad && !last {
 			im.pieces = append(im.pieces, value...)
+			continue
+		}
+		if k == kindBundle && !d.bad {
+			if err := im.unbundle(key, value); err != nil {
+				return err
+			}
 			continue
 		}
 		if (k == kindReference || k == kindBulkReference) && !d.bad && im.own != nil {

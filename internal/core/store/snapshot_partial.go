@@ -159,11 +159,30 @@ func (x *Exporter) appendRun(chunk []byte, old *oldBag, key []byte, size, maxByt
 	return chunk, appendNumbers(name, end+1), size * int((old.referred-first)/width), nil
 }
 
+// earlierState has what a partial snapshot refers to. It is the replica's own checkpoint, or a backup's Layers.
+type earlierState interface {
+	// visitBlocks visits, in the order of their ends, a bag's blocks that end after from, until visit returns false.
+	visitBlocks(k BagKey, from uint64, visit func(*block) bool) error
+	bulkRecord(key []byte) (value []byte, found bool, err error)
+	// fail is told of an error of those two, and returns the import's.
+	fail(err error) error
+	Close()
+}
+
+func (x *Exporter) fail(err error) error {
+	x.view.disk.fail(err)
+	return classify(err)
+}
+
 // ImportPartial is Import for a snapshot whose base is no later than the shard's last checkpoint.
 func (s *Shard) ImportPartial() (*Importer, error) {
 	im, err := s.engine.Import(s.home.group)
+	if err != nil {
+		return im, err
+	}
+	own, err := s.Export()
 	if err == nil {
-		im.own, err = s.Export()
+		im.own = own
 	}
 	return im, err
 }
@@ -175,7 +194,7 @@ func (im *Importer) closeOwn() {
 	}
 }
 
-// resolve adds what a reference stands for, from the replica's own checkpoint. A run has no mask, and is cut as the own blocks are.
+// resolve adds what a reference stands for from the earlier state. A run has no mask, and is cut as the own blocks are.
 func (im *Importer) resolve(k kind, key, reference []byte) error {
 	if k == kindBulkReference {
 		return im.resolveBulk(key)
@@ -200,11 +219,14 @@ func (im *Importer) resolve(k kind, key, reference []byte) error {
 		}
 		p = &packed{}
 	}
+	next := first
 	err := im.own.visitBlocks(bagKey, first, func(own *block) bool {
+		from := max(own.first, next)
+		next = own.end
 		if own.openRows(); isRun {
-			p.first = max(own.first, first)
+			p.first = from
 		}
-		for seq := max(own.first, first); seq < min(own.end, end); seq++ {
+		for seq := from; seq < min(own.end, end); seq++ {
 			offset := int(seq - p.first)
 			if t := own.tupleAt(seq); t != nil && (isRun || live.next(offset, offset+1, true) == offset) {
 				p.starts, p.offsets, p.data = append(p.starts, uint16(len(p.data))), append(p.offsets, uint16(offset)), append(p.data, t...)
@@ -216,8 +238,7 @@ func (im *Importer) resolve(k kind, key, reference []byte) error {
 		return own.end < end
 	})
 	if err != nil {
-		im.own.view.disk.fail(err)
-		return classify(err)
+		return im.own.fail(err)
 	}
 	if addBlock(end); lacking > 0 {
 		return errLacksTuples
@@ -225,7 +246,6 @@ func (im *Importer) resolve(k kind, key, reference []byte) error {
 	return nil
 }
 
-// visitBlocks visits, in order, a saved bag's blocks that end after from, until visit returns false.
 func (x *Exporter) visitBlocks(k BagKey, from uint64, visit func(*block) bool) error {
 	value, found, err := x.view.get(x.home.bagKey(k))
 	if !found {

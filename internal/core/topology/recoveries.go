@@ -42,7 +42,9 @@ func (v *View) recoveries() admin.Recoveries {
 
 // SettingsToBackUp adds the recoveries to Settings, since a restored cluster's groups start anew.
 func (v *View) SettingsToBackUp() []admin.Setting {
-	settings := slices.DeleteFunc(v.Settings(), func(s admin.Setting) bool { return s.Key == recoveriesKey || s.Key == unharmedKey })
+	settings := slices.DeleteFunc(v.Settings(), func(s admin.Setting) bool {
+		return s.Key == recoveriesKey || s.Key == unharmedKey || s.Key == admin.BackupMarkKey
+	})
 	if all := v.recoveries(); all.Last() != 0 {
 		value, _ := json.Marshal(all) // plain data
 		unharmed := v.state.LastSpace + 1

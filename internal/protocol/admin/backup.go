@@ -1,5 +1,7 @@
 package admin
 
+import "time"
+
 // The commands of a backup. Any node takes them. They are not safe to repeat in one
 // way: each BeginBackup pins another state, which is let go when it is not kept.
 const (
@@ -8,6 +10,39 @@ const (
 	KeepBackup  = "backup.keep"  // BackupPin; due within limits.BackupIdle of the last use
 	EndBackup   = "backup.end"   // BackupPin
 )
+
+// GetBackups gives Backups. Any token may ask, from cluster version 6 on.
+const GetBackups = "backup.get"
+
+const (
+	// BackupMarkKey is the Setting that holds a BackupMark. The backup's program writes it, and a restore leaves it out.
+	BackupMarkKey = "backup"
+	// OriginsKey is the Setting with the names of the clusters from which this one was restored, between spaces.
+	OriginsKey = "origins"
+)
+
+// BackupMark says how far a cluster's backups have come.
+type BackupMark struct {
+	// Taken is the instant of the last backup that was stored.
+	Taken time.Time `json:"taken,omitzero"`
+	// Folder gets continuous backups, Every apart, since the time Since. Backups to other folders then leave the mark alone.
+	Folder string        `json:"folder,omitempty"`
+	Every  time.Duration `json:"every,omitempty"`
+	Since  time.Time     `json:"since,omitzero"`
+	// Begun rises before each continuous backup catches its instant, and Stored is the number of the last that is safe.
+	// So all that happened before Begun was read is safe once Stored has passed that.
+	Begun  uint64 `json:"begun,omitempty"`
+	Stored uint64 `json:"stored,omitempty"`
+}
+
+// IsContinuous reports whether drains must wait for backups.
+func (m BackupMark) IsContinuous() bool { return m.Every > 0 }
+
+// Backups is what any client may know of a cluster's backups. It has no Folder.
+type Backups struct {
+	BackupMark
+	Origins []string `json:"origins,omitempty"`
+}
 
 // BackupReader describes the program that takes a backup.
 type BackupReader struct {
@@ -32,6 +67,8 @@ type BackupCatalog struct {
 	// ClusterVersion is at least that of every shard's snapshot. Absent, it is 1.
 	ClusterVersion uint32      `json:"cluster_version,omitempty"`
 	Bags           []BagRecord `json:"bags,omitempty"`
+	// Branch tells the cluster from copies of its folders.
+	Branch uint64 `json:"branch,omitempty"`
 }
 
 // BackupPin says where a backup's shards wait to be read. Holders has a node ID for each shard.
@@ -47,4 +84,6 @@ type BackupChunk struct {
 	Holder uint64 `json:"holder"`
 	Shard  uint32 `json:"shard"`
 	Number uint64 `json:"number"`
+	// Parent may come with the first chunk. It describes an earlier snapshot, whose tuples the node may leave out.
+	Parent []byte `json:"parent,omitempty"`
 }

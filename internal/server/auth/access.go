@@ -97,7 +97,7 @@ func (g *Grant) checkAdmin(r *wire.Request, catalog Catalog) error {
 		return nil
 	}
 	switch r.Name {
-	case admin.GetStatus, admin.ListBags, admin.ListSpaces:
+	case admin.GetStatus, admin.ListBags, admin.ListSpaces, admin.GetBackups:
 		return nil
 	case admin.Pause, admin.Unpause:
 		return g.checkPause(r)
@@ -159,7 +159,7 @@ func (n *Node) Show(g *Grant, command string, body []byte, catalog Catalog) []by
 	switch {
 	case command == admin.ListSettings && g.Operator():
 		return rewrite(body, n.addFirstTokens)
-	case !g.Limited():
+	case !g.Limited(), command == admin.GetBackups:
 		return body
 	case command == admin.GetStatus: // advice may name any space
 		return rewrite(body, func(status *admin.Status) { status.Advice = nil })

@@ -74,7 +74,7 @@ func TestAnInterruptedBackupLeavesNothing(t *testing.T) {
 		_, err := backup.Open(t.Context(), dir)
 		assert.ErrorContains(t, err, "never finished")
 		_, err = taker.Take(ctx, dir)
-		assert.ErrorContains(t, err, "a folder of its own")
+		assert.ErrorContains(t, err, "in use by another backup")
 		cancel()
 	}
 	_, err := taker.Take(ctx, dir)
@@ -90,7 +90,7 @@ func TestABadBackupIsRefused(t *testing.T) {
 	taker := newTaker(t, cluster.Addrs()...)
 	good := take(t, taker)
 	require.NoError(t, connect(t, cluster).Out(bounded(t), shardline.Tuple{"later"}))
-	later, err := os.ReadFile(filepath.Join(take(t, taker), "shard-0001"))
+	later, err := os.ReadFile(filepath.Join(instantFolder(t, take(t, taker)), "shard-0001"))
 	require.NoError(t, err)
 	cluster.Stop()
 
@@ -107,9 +107,12 @@ func TestABadBackupIsRefused(t *testing.T) {
 		cause  string
 	}{
 		"unfinished":             {"backup.json", nil, "never finished"},
-		"truncated manifest":     {"backup.json", halve, "backup.json fails its checksum"},
-		"edited manifest":        {"backup.json", replace(`"job": 1`, `"job": 2`), "backup.json fails its checksum"},
-		"newer format":           {"backup.json", replace(`"format": 6`, `"format": 99`), "format 99"},
+		"truncated index":        {"backup.json", halve, "backup.json fails its checksum"},
+		"edited index":           {"backup.json", replace(`"taken":"2`, `"taken":"3`), "backup.json fails its checksum"},
+		"newer format":           {"backup.json", replace(`"format":6`, `"format":99`), "format 99"},
+		"missing manifest":       {"instant.json", nil, "instant.json"},
+		"truncated manifest":     {"instant.json", halve, "instant.json fails its checksum"},
+		"edited manifest":        {"instant.json", replace(`"job":1`, `"job":2`), "instant.json fails its checksum"},
 		"missing shard":          {"shard-0001", nil, "shard-0001"},
 		"truncated shard":        {"shard-0001", halve, "bytes, not"},
 		"huge length":            {"shard-0001", func(b []byte) []byte { b[0] = 0xff; return b }, "shard-0001 fails its checksum"},
@@ -122,6 +125,9 @@ func TestABadBackupIsRefused(t *testing.T) {
 			dir, dataDir := t.TempDir(), t.TempDir()
 			require.NoError(t, os.CopyFS(dir, os.DirFS(good)))
 			path := filepath.Join(dir, test.file)
+			if test.file != "backup.json" {
+				path = filepath.Join(instantFolder(t, dir), test.file)
+			}
 			content, _ := os.ReadFile(path)
 			require.NoError(t, os.Remove(path))
 			if test.change != nil {

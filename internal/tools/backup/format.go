@@ -1,11 +1,9 @@
-// Package backup writes a running cluster to a folder, which may be in a bucket, and checks and restores such
-// folders. docs/internals/formats.md describes them.
+// Package backup keeps instants of a running cluster in a folder, which may be in a bucket, and checks and restores
+// them. docs/internals/formats.md describes such folders.
 package backup
 
 import (
-	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -15,25 +13,21 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"io/fs"
-	"iter"
-	"sync"
+	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/tools/storage"
 )
 
-// FormatVersion is the latest format of a backup. A backup's format is the version of
-// the cluster that it was taken from.
+// FormatVersion is the format of the backups that this program writes, and the latest that it reads.
 const FormatVersion = wire.LatestVersion
 
 const (
-	manifestName = "backup.json"
+	// indexName lists a folder's instants. Before 0.6, a folder had just one, and this was its manifest.
+	indexName    = "backup.json"
+	manifestName = "instant.json"
 	// maxChunkBytes is far above any chunk, and bounds what a damaged length can allocate.
 	maxChunkBytes = 64 << 20
 	// permissions keep other users from the data and the tokens.
@@ -43,202 +37,129 @@ const (
 // ErrDamaged is wrapped by errors about a backup that is not as it was written.
 var ErrDamaged = errors.New("the backup is damaged")
 
-// Manifest describes a finished backup.
+// Manifest describes one instant.
 type Manifest struct {
 	Taken   time.Time           `json:"taken"`
 	Catalog admin.BackupCatalog `json:"catalog"`
-	Shards  []ShardFile         `json:"shards"`
+	Shards  []Shard             `json:"shards"`
+	// HasEarlier says that the folder had an index when the instant was taken.
+	HasEarlier bool `json:"has_earlier,omitempty"`
 }
 
-// ShardFile describes the file of one shard: its snapshot's chunks, each behind its length.
-type ShardFile struct {
-	Bytes  int64  `json:"bytes"`
-	SHA256 string `json:"sha256"`
+// Shard is a chain of layers, of which the instant itself has written the last.
+type Shard struct {
+	Layer
+	// Earlier has the others, oldest first.
+	Earlier []Layer `json:"earlier,omitempty"`
+	// Whole is about the size that a chain of one layer would have.
+	Whole int64 `json:"whole,omitempty"`
 }
 
-// Bytes is the size of the shards' files together.
-func (m *Manifest) Bytes() (total int64) {
-	for _, file := range m.Shards {
-		total += file.Bytes
+// Layer describes a file that has the chunks of a shard's snapshot, each behind its length.
+type Layer struct {
+	// Instant names the folder of the instant that wrote it. It is empty before 0.6.
+	Instant string `json:"instant,omitempty"`
+	Bytes   int64  `json:"bytes"`
+	SHA256  string `json:"sha256"`
+	// Level is one more than that of the layers that this one replaced.
+	Level int `json:"level,omitempty"`
+}
+
+func (s *Shard) chain() []Layer { return append(slices.Clip(s.Earlier), s.Layer) }
+
+func bytesOf(layers []Layer) (total int64) {
+	for _, layer := range layers {
+		total += layer.Bytes
 	}
 	return total
 }
 
-// sealedManifest is the manifest's file. SHA256 covers Manifest with no spaces between its tokens.
-type sealedManifest struct {
+// Bytes is the size of all the files that the instant needs.
+func (m *Manifest) Bytes() (total int64) {
+	for _, shard := range m.Shards {
+		total += bytesOf(shard.chain())
+	}
+	return total
+}
+
+// Sent is the size of those that it has written itself.
+func (m *Manifest) Sent() (total int64) {
+	for _, shard := range m.Shards {
+		total += shard.Bytes
+	}
+	return total
+}
+
+// sealed is a manifest or an index. SHA256 covers Manifest with no spaces between its tokens.
+type sealed struct {
 	Format   int             `json:"format"`
 	SHA256   string          `json:"sha256"`
 	Manifest json.RawMessage `json:"manifest"`
 }
 
-func (s *sealedManifest) sum() string {
+func seal(content any) *sealed {
+	s := &sealed{Format: FormatVersion}
+	s.Manifest, _ = json.Marshal(content) // It is plain data.
+	s.SHA256 = s.sum()
+	return s
+}
+
+func (s *sealed) sum() string {
 	var compact bytes.Buffer
 	_ = json.Compact(&compact, s.Manifest) // if it is not JSON, the sum differs
 	return fmt.Sprintf("%x", sha256.Sum256(compact.Bytes()))
 }
 
-// writeManifest is a backup's last step, and what makes it one.
-func writeManifest(ctx context.Context, dir string, m *Manifest) (err error) {
-	sealed := sealedManifest{Format: int(wire.OrVersion1(m.Catalog.ClusterVersion))}
-	if sealed.Manifest, err = json.Marshal(m); err != nil {
-		return err
+func unseal(path string, text []byte, content any) error {
+	var s sealed
+	switch err := json.Unmarshal(text, &s); {
+	case err == nil && s.Format > FormatVersion:
+		return errFormat(s.Format)
+	case err != nil || s.Format < wire.Version1 || s.SHA256 != s.sum() || json.Unmarshal(s.Manifest, content) != nil:
+		return errChecksum(path)
 	}
-	sealed.SHA256 = sealed.sum()
-	text, _ := json.MarshalIndent(sealed, "", " ") // it was just encoded
-	return storage.Replace(ctx, storage.Join(dir, manifestName), permissions, func(w io.Writer) error {
-		_, err := w.Write(append(text, '\n'))
-		return err
+	return nil
+}
+
+func errFormat(format int) error {
+	return fmt.Errorf("the backup has format %d, and this program reads formats up to %d; use a newer one", format, FormatVersion)
+}
+
+func errChecksum(path string) error { return fmt.Errorf("%w: %s fails its checksum", ErrDamaged, path) }
+
+func writeManifest(ctx context.Context, dir, instant string, m *Manifest) error {
+	return storage.Replace(ctx, storage.Join(dir, instant, manifestName), permissions, func(w io.Writer) error {
+		return json.NewEncoder(w).Encode(seal(m))
 	})
 }
 
-func shardPath(dir string, shard int) string {
-	return storage.Join(dir, fmt.Sprintf("shard-%04d", shard))
+func shardName(shard int) string { return fmt.Sprintf("shard-%04d", shard) }
+
+func (l Layer) path(dir string, shard int) string {
+	return storage.Join(dir, l.Instant, shardName(shard))
 }
 
-// shardWriter writes one shard's file.
-type shardWriter struct {
-	file  storage.Draft
-	sum   hash.Hash
-	bytes int64
+// layerWriter writes one layer's file.
+type layerWriter struct {
+	Layer
+	file storage.Draft
+	sum  hash.Hash
 }
 
-func createShard(ctx context.Context, dir string, shard int) (*shardWriter, error) {
-	file, err := storage.For(dir).Create(ctx, shardPath(dir, shard), permissions)
-	return &shardWriter{file: file, sum: sha256.New()}, err
+func createLayer(ctx context.Context, dir, instant string, shard int) (w *layerWriter, err error) {
+	w = &layerWriter{Layer: Layer{Instant: instant}, sum: sha256.New()}
+	w.file, err = storage.For(dir).Create(ctx, w.path(dir, shard), permissions)
+	return w, err
 }
 
-func (w *shardWriter) write(chunk []byte) error {
+func (w *layerWriter) write(chunk []byte) error {
 	length := binary.BigEndian.AppendUint32(nil, uint32(len(chunk)))
 	n, err := io.Copy(io.MultiWriter(w.file, w.sum), io.MultiReader(bytes.NewReader(length), bytes.NewReader(chunk)))
-	w.bytes += n
+	w.Bytes += n
 	return err
 }
 
-func (w *shardWriter) finish() (ShardFile, error) {
-	return ShardFile{w.bytes, hex.EncodeToString(w.sum.Sum(nil))}, w.file.Commit()
-}
-
-// Backup is a finished backup whose files are all there, at their full lengths.
-type Backup struct {
-	Manifest
-	dir string
-}
-
-// Open reads a backup's manifest. Damage inside a shard's file is found when that is read.
-func Open(ctx context.Context, dir string) (*Backup, error) {
-	if _, err := storage.Stat(ctx, dir); err != nil {
-		return nil, err
-	}
-	text, err := storage.ReadFile(ctx, storage.Join(dir, manifestName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s has no %s, so it is not a backup, or one that never finished", dir, manifestName)
-	} else if err != nil {
-		return nil, err
-	}
-	b := &Backup{dir: dir}
-	var sealed sealedManifest
-	switch err := json.Unmarshal(text, &sealed); {
-	case err == nil && sealed.Format > FormatVersion:
-		return nil, fmt.Errorf("the backup has format %d, and this program reads formats up to %d; use a newer one", sealed.Format, FormatVersion)
-	case err != nil || sealed.Format < wire.Version1 || sealed.SHA256 != sealed.sum() ||
-		json.Unmarshal(sealed.Manifest, &b.Manifest) != nil || len(b.Shards) == 0:
-		return nil, fmt.Errorf("%w: %s fails its checksum", ErrDamaged, storage.Join(dir, manifestName))
-	}
-	err = b.eachShard(ctx, func(shard int) error {
-		switch info, err := storage.Stat(ctx, shardPath(dir, shard)); {
-		case errors.Is(err, fs.ErrNotExist):
-			return fmt.Errorf("%w: %w", ErrDamaged, err)
-		case err != nil:
-			return err
-		case info.Size() != b.Shards[shard].Bytes:
-			return fmt.Errorf("%w: %s has %d bytes, not %d", ErrDamaged, shardPath(dir, shard), info.Size(), b.Shards[shard].Bytes)
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	return b, nil
-}
-
-// eachShard checks several shards at once, until one fails.
-func (b *Backup) eachShard(ctx context.Context, check func(shard int) error) error {
-	checks, checking := errgroup.WithContext(ctx)
-	checks.SetLimit(parallelShards)
-	for shard := 0; shard < len(b.Shards) && checking.Err() == nil; shard++ {
-		checks.Go(func() error { return check(shard) })
-	}
-	return cmp.Or(checks.Wait(), ctx.Err())
-}
-
-// Verify reads the whole backup. progress is told of each piece's size, from several goroutines.
-func (b *Backup) Verify(ctx context.Context, progress func(bytes int)) error {
-	return b.eachShard(ctx, func(shard int) error {
-		for _, err := range b.reader(shard).chunks(ctx, progress) {
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-// shardReader reads one shard's file once.
-type shardReader struct {
-	path    string
-	want    ShardFile
-	opening sync.Once
-	file    storage.File
-	err     error
-	frames  *bufio.Reader
-	sum     hash.Hash
-}
-
-func (b *Backup) reader(shard int) *shardReader {
-	return &shardReader{path: shardPath(b.dir, shard), want: b.Shards[shard], sum: sha256.New()}
-}
-
-// open also starts to read. Another goroutine may call it ahead of time, so that the file is on its way from a bucket.
-func (r *shardReader) open(ctx context.Context) {
-	r.opening.Do(func() {
-		var size int64
-		if r.file, size, r.err = storage.Open(ctx, r.path); r.err == nil {
-			r.frames = bufio.NewReader(io.TeeReader(r.file.Stream(0, size), r.sum))
-			_, _ = r.frames.Peek(1) // An error comes up again.
-		}
-	})
-}
-
-func (r *shardReader) close() {
-	if r.opening.Do(func() {}); r.file != nil {
-		_ = r.file.Close() // It was only read.
-	}
-	r.file, r.frames, r.err = nil, nil, fs.ErrClosed
-}
-
-// chunks yields the shard's snapshot. An error is the last item, and may follow every chunk.
-func (r *shardReader) chunks(ctx context.Context, progress func(bytes int)) iter.Seq2[[]byte, error] {
-	return func(yield func([]byte, error) bool) {
-		defer r.close()
-		if r.open(ctx); r.err != nil {
-			yield(nil, r.err)
-			return
-		}
-		var err error
-		for number, last := uint64(0), false; !last && err == nil; number++ {
-			var chunk []byte
-			if chunk, err = wire.ReadFrame(r.frames, maxChunkBytes); err == nil {
-				last, err = store.CheckChunk(chunk, number)
-			}
-			progress(len(chunk))
-			if stopped := ctx.Err(); err == nil && (!yield(chunk, stopped) || stopped != nil) {
-				return
-			}
-		}
-		if _, unreadable := errors.AsType[*fs.PathError](err); unreadable || errors.Is(err, storage.ErrChanged) || err != nil && ctx.Err() != nil {
-			yield(nil, err)
-		} else if err != nil || hex.EncodeToString(r.sum.Sum(nil)) != r.want.SHA256 {
-			yield(nil, fmt.Errorf("%w: %s fails its checksum", ErrDamaged, r.path))
-		}
-	}
+func (w *layerWriter) finish() (Layer, error) {
+	w.SHA256 = hex.EncodeToString(w.sum.Sum(nil))
+	return w.Layer, w.file.Commit()
 }

@@ -63,11 +63,22 @@ func take(t *testing.T, taker *backup.Taker) (dir string) {
 	return dir
 }
 
+// instantFolder returns the folder of a backup's last instant.
+func instantFolder(t *testing.T, dir string) string {
+	instants, err := backup.List(t.Context(), dir)
+	require.NoError(t, err)
+	return filepath.Join(dir, instants[len(instants)-1].Name)
+}
+
 // restore starts a new cluster from a backup.
 func restore(t *testing.T, dir string, nodes int) *localcluster.Cluster {
+	return restoreAt(t, dir, time.Time{}, nodes)
+}
+
+func restoreAt(t *testing.T, dir string, at time.Time, nodes int) *localcluster.Cluster {
 	options := localcluster.Options{Binary: clustertest.Binary(t), Dir: t.TempDir(), Nodes: nodes}
 	require.NoError(t, options.Complete())
-	b, err := backup.Open(t.Context(), dir)
+	b, err := backup.OpenAt(t.Context(), dir, at)
 	require.NoError(t, err)
 	require.NoError(t, b.Restore(bounded(t), options.DataDir(0), options.Replicas, func(int) {}))
 	return clustertest.Start(t, options)

@@ -44,10 +44,8 @@ func TestGroupsOfAnOlderBackupAreCountedAgain(t *testing.T) {
 	require.NoError(t, err)
 	b, err := backup.Open(t.Context(), dir)
 	require.NoError(t, err)
-	files, err := filepath.Glob(filepath.Join(earlierDir, "shard*"))
-	require.NoError(t, err)
 	lost := shardOf(last)
-	require.NoError(t, os.Rename(files[lost], filepath.Join(dir, filepath.Base(files[lost]))))
+	require.NoError(t, os.Rename(instantFolder(t, earlierDir), filepath.Join(dir, earlier.Shards[lost].Instant)))
 	b.Shards[lost], b.Catalog.ClusterVersion = earlier.Shards[lost], wire.Version4
 
 	options := localcluster.Options{Binary: clustertest.Binary(t), Dir: t.TempDir(), Nodes: 1}

@@ -121,7 +121,7 @@ func checkFixture(t *testing.T, dir string) {
 
 // backupHolds reports whether one shard of a backup has all these bytes. No request shows the things that it looks for.
 func backupHolds(t *testing.T, backup string, wanted ...[]byte) bool {
-	shards, _ := filepath.Glob(filepath.Join(backup, "shard-*")) // the pattern is valid
+	shards, _ := filepath.Glob(filepath.Join(instantFolder(t, backup), "shard-*")) // the pattern is valid
 	return slices.ContainsFunc(shards, func(path string) bool {
 		data, err := os.ReadFile(path)
 		require.NoError(t, err)

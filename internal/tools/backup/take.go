@@ -16,7 +16,6 @@ import (
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
-	"github.com/shardline/shardline/internal/tools/storage"
 )
 
 const (
@@ -38,6 +37,7 @@ type Caller interface {
 	Call(context.Context, *wire.Request) (wire.Reply, error)
 	// Leave makes later calls go to another node, if there is one.
 	Leave()
+	ClusterVersion() uint32
 }
 
 // Taker takes backups of one cluster.
@@ -49,44 +49,66 @@ type Taker struct {
 	Progress func(bytes int)
 	// StartingOver is told why what was copied so far is of no use.
 	StartingOver func(cause error)
+	// Warn, unless it is nil, is told of failures that do not end the command.
+	Warn func(error)
+	// Keep is how far back the history must reach. Zero keeps all of it.
+	Keep time.Duration
+	// every is set by Repeat.
+	every time.Duration
 }
 
-// Take writes a backup into dir, which must be empty or absent. After an error it is empty.
+// Take adds an instant to the history in dir, which may also be empty or absent. After an error, the earlier instants are as they were.
 func (t *Taker) Take(ctx context.Context, dir string) (*Manifest, error) {
-	release, err := storage.For(dir).Claim(ctx, dir)
-	if errors.Is(err, storage.ErrInUse) {
-		return nil, fmt.Errorf("%s is %w; a backup needs a folder of its own", dir, err)
-	} else if err != nil {
+	h, err := openHistory(ctx, dir)
+	if err != nil {
 		return nil, err
 	}
-	defer release()
+	defer h.release()
 	for try := 1; ; try++ {
-		var begun admin.Backup
-		if err := t.begin(ctx, &begun); err != nil {
-			return nil, err
-		}
-		manifest := &Manifest{Taken: time.Now().UTC().Truncate(time.Second), Catalog: begun.Catalog}
-		if manifest.Shards, err = t.copyShards(ctx, dir, begun.Pin); err == nil {
-			err = writeManifest(ctx, dir, manifest)
-		}
-		if err == nil {
-			return manifest, nil
-		}
-		removeFiles(ctx, dir, len(begun.Pin.Holders))
-		if try == copyTries || ctx.Err() != nil || !passing(err) {
-			return nil, err
+		m, err := t.try(ctx, h)
+		if err == nil || try == copyTries || ctx.Err() != nil || !passing(err) {
+			return m, err
 		}
 		t.StartingOver(err)
 	}
 }
 
-// removeFiles removes what it can of a failed backup, even if ctx has ended. The manifest goes first.
-func removeFiles(ctx context.Context, dir string, shards int) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), removeTimeout)
-	defer cancel()
-	_ = storage.Remove(ctx, storage.Join(dir, manifestName)) // These may not exist.
-	for shard := range shards {
-		_ = storage.Remove(ctx, shardPath(dir, shard))
+func (t *Taker) try(ctx context.Context, h *history) (*Manifest, error) {
+	number, err := t.markBegun(ctx, h)
+	if err != nil {
+		return nil, err
+	}
+	var begun admin.Backup
+	if err := t.begin(ctx, &begun); err != nil {
+		return nil, err
+	}
+	instant := h.newInstant(time.Now())
+	m := &Manifest{Taken: instant.Taken, Catalog: begun.Catalog, HasEarlier: len(h.Instants) > 0}
+	if m.Shards, err = t.copyShards(ctx, h, instant.Name, begun); err == nil {
+		err = writeManifest(ctx, h.dir, instant.Name, m)
+	}
+	if err != nil {
+		// Even if ctx has ended. What stays is removed after the next instant.
+		last, cancel := context.WithTimeout(context.WithoutCancel(ctx), removeTimeout)
+		defer cancel()
+		_ = h.clear(last, instant.Name, nil)
+		return nil, err
+	}
+	if err := h.commit(ctx, instant, m, t.Keep); err != nil {
+		return nil, err
+	}
+	if err := t.markStored(ctx, number, m); err != nil {
+		t.warn(fmt.Errorf("the backup is stored, but the cluster was not told so: %w", err))
+	}
+	if err := h.prune(ctx); err != nil {
+		t.warn(fmt.Errorf("the backup is stored, but some old files are left for the next to remove: %w", err))
+	}
+	return m, nil
+}
+
+func (t *Taker) warn(err error) {
+	if t.Warn != nil {
+		t.Warn(err)
 	}
 }
 
@@ -125,7 +147,7 @@ func (t *Taker) insist(ctx context.Context, command string, request any, maxWait
 func (t *Taker) call(ctx context.Context, command string, request any, maxWait time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxWait)
 	defer cancel()
-	body, _ := json.Marshal(request) // numbers
+	body, _ := json.Marshal(request) // It is plain data.
 	reply, err := t.Cluster.Call(ctx, &wire.Request{Op: wire.OpAdmin, Name: command, Body: body})
 	if errors.Is(err, &errcode.Error{Code: errcode.OutcomeUnknown}) { // a backup changes nothing
 		err = errcode.New(errcode.Unavailable, "no answer came from the cluster")
@@ -133,33 +155,45 @@ func (t *Taker) call(ctx context.Context, command string, request any, maxWait t
 	return reply.Body, err
 }
 
-func (t *Taker) copyShards(ctx context.Context, dir string, pin admin.BackupPin) ([]ShardFile, error) {
+func (t *Taker) copyShards(ctx context.Context, h *history, instant string, begun admin.Backup) ([]Shard, error) {
+	pin := begun.Pin
 	// One shard's failure does not cut off the writes of others, which could then reach a bucket after those of the next try.
 	writing := ctx
 	copying, ctx := errgroup.WithContext(ctx)
 	var keeping sync.WaitGroup
 	keeping.Go(func() { t.keep(ctx, pin) })
 	defer keeping.Wait()
+	if err := h.begin(instant, begun.Catalog); err != nil {
+		copying.Go(func() error { return err }) // This ends the pin.
+		return nil, copying.Wait()
+	}
 	// The next shards are read while the last ones become durable.
 	copying.SetLimit(2 * parallelShards)
 	reading := make(chan struct{}, parallelShards)
-	files := make([]ShardFile, len(pin.Holders))
+	shards := make([]Shard, len(pin.Holders))
 	for shard, holder := range pin.Holders {
 		copying.Go(func() error {
-			w, err := createShard(writing, dir, shard)
+			w, err := createLayer(writing, h.dir, instant, shard)
 			if err != nil {
 				return err
 			}
 			defer w.file.Discard()
 			reading <- struct{}{}
-			err = t.copyShard(ctx, w, admin.BackupChunk{ID: pin.ID, Holder: holder, Shard: uint32(shard)})
-			if <-reading; err == nil {
-				files[shard], err = w.finish()
+			earlier, level := h.layersBelow(shard, begun.Catalog)
+			packer := &store.Packer{Parent: h.readParent(ctx, shard, earlier)}
+			err = t.copyShard(ctx, w, packer, admin.BackupChunk{ID: pin.ID, Holder: holder, Shard: uint32(shard)})
+			if <-reading; err != nil {
+				return err
 			}
+			if packer.Parent != nil {
+				shards[shard].Earlier, w.Level = earlier, level
+			}
+			shards[shard].Layer, err = w.finish()
+			shards[shard].Whole = w.Bytes + packer.LeftOut
 			return err
 		})
 	}
-	return files, copying.Wait()
+	return shards, copying.Wait()
 }
 
 // keep has the holders keep their shards until ctx ends. If a message is lost, a read
@@ -176,14 +210,17 @@ func (t *Taker) keep(ctx context.Context, pin admin.BackupPin) {
 	}
 }
 
-func (t *Taker) copyShard(ctx context.Context, w *shardWriter, next admin.BackupChunk) error {
+func (t *Taker) copyShard(ctx context.Context, w *layerWriter, packer *store.Packer, next admin.BackupChunk) error {
 	unreachable := func(err error) bool { return errors.Is(err, &errcode.Error{Code: errcode.Unavailable}) }
-	for last := false; !last; next.Number++ {
+	if packer.Parent != nil {
+		next.Parent = packer.Parent.Encode()
+	}
+	for last := false; !last; next.Number, next.Parent = next.Number+1, nil {
 		chunk, err := t.insist(ctx, admin.ReadBackup, next, holderTimeout, unreachable)
 		if err != nil {
 			return fmt.Errorf("reading shard %d: %w", next.Shard, err)
 		}
-		if last, err = store.CheckChunk(chunk, next.Number); err != nil {
+		if chunk, last, err = packer.Pack(chunk, next.Number); err != nil {
 			return errcode.New(errcode.Unavailable, "chunk %d of shard %d arrived damaged", next.Number, next.Shard)
 		}
 		if err := w.write(chunk); err != nil {

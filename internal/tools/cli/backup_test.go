@@ -46,7 +46,10 @@ func TestBackupAndRestoreWithTokens(t *testing.T) {
 	require.Contains(t, s.ok("backup", "monday", old, admin), "1 space, 4 shards")
 	s.ok("out", `("job", 2)`, old, admin)
 	s.ok("watch", `("job", ?int)`, "--max=2", "--cursor-file", filepath.Join(s.dir, "late"), old, admin)
-	s.fails(2, "a folder of its own", "backup", "monday", old, admin)
+	s.fails(2, "a folder of their own", "backup", "creds", old, admin)
+	s.fails(2, "at least 1s", "backup", "other", "--every", "0s", old, admin)
+	s.fails(2, "above 0", "backup", "other", "--keep", "-1h", old, admin)
+	s.fails(2, "which is after 2001", "restore", "monday", "--data", "new", "--at", "2001-01-01T00:00:00Z")
 	require.Contains(t, s.ok("backup", "--verify", "monday"), "is a whole backup")
 
 	s.fails(2, "another process", "restore", "monday", "--data", filepath.Join("old", "node0"))
@@ -60,6 +63,8 @@ func TestBackupAndRestoreWithTokens(t *testing.T) {
 	s.fails(2, "a restore or recovery has lost", "watch", `("job", ?int)`, "--cursor-file", filepath.Join(s.dir, "late"), restored, admin)
 	s.ok("out", `("score", 2)`, restored, admin)
 	s.prints(`("score", 2)`, "scan", `("score", ?int)`, restored, admin)
+	s.fails(2, "has the backups of cluster", "backup", "monday", restored, admin)
+	s.fails(2, "has the backups of cluster", "backup", "monday", "--every", "1s", restored, admin)
 	s.fails(2, "revoked", "scan", `("job", ?int)`, restored, worker)
 	s.fails(2, "already holds a cluster", "dev", "--port", "0", "--data", "trial", "--restore", "monday")
 }

@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"net/http"
+	"path"
 	"strings"
 	"syscall"
 	"testing"
@@ -23,32 +24,32 @@ func backupsToABucket(t *testing.T, store *s3test.Server) {
 	b.proxy.Inject(func(*http.Request) s3test.Fault { return s3test.IgnoreConditions })
 	b.fails(2, "ignores the conditions", "backup", b.folder+"/unfit")
 
-	for _, last := range []string{"shard-0001", "backup.json"} {
-		killed := b.folder + "/killed-at-" + last
+	for _, last := range []string{"shard-0001", "instant.json", "backup.json"} {
 		arrived, release := b.holdAt(isWriteOf(last))
-		backup := b.start("backup", killed)
+		backup := b.start("backup", b.folder+"/monday")
 		b.await(arrived)
-		b.fails(2, "a folder of its own", "backup", killed)
 		backup.kill()
 		release(s3test.Drop)
-		b.fails(2, "never finished", "backup", "--verify", killed)
+		b.fails(2, "never finished", "backup", "--verify", b.folder+"/monday")
 	}
 	for _, stop := range []func(*process, func(s3test.Fault)){
 		func(_ *process, release func(s3test.Fault)) { release(s3test.Deny) },
 		func(backup *process, _ func(s3test.Fault)) { backup.signal(syscall.SIGINT) },
 	} {
-		arrived, release := b.holdAt(isWriteOf("backup.json"))
-		backup := b.start("backup", b.folder+"/monday")
+		arrived, release := b.holdAt(isWriteOf("instant.json"))
+		backup := b.start("backup", b.folder+"/failed")
 		b.await(arrived)
 		stop(backup, release)
 		require.Error(t, backup.Wait())
-		require.Empty(t, store.List(t, b.folder+"/monday"))
+		require.Empty(t, store.List(t, b.folder+"/failed"))
 	}
 
 	b.proxy.Inject(s3test.Flaky(0))
 	b.ok("backup", b.folder+"/monday")
-	require.Equal(t, []string{"backup.json", "shard-0000", "shard-0001"}, store.List(t, b.folder+"/monday"))
-	b.fails(2, "a folder of its own", "backup", b.folder+"/monday/")
+	files := store.List(t, b.folder+"/monday")
+	instant := path.Dir(files[0])
+	require.Equal(t, []string{instant + "/instant.json", instant + "/shard-0000", instant + "/shard-0001", "backup.json"}, files)
+	b.fails(2, "a folder of their own", "backup", b.folder)
 	b.ok("backup", "--verify", b.folder+"/monday/")
 	b.ok("restore", b.folder+"/monday", "--data", "data")
 	b.proxy.Heal()
@@ -66,11 +67,11 @@ func backupsToABucket(t *testing.T, store *s3test.Server) {
 	b.sameLines(exported(0, 1000), b.ok("export", jobs, older))
 	b.fails(2, "from an older backup", b.drain(older)...)
 
-	content := []byte(store.Get(t, b.folder+"/monday/shard-0000"))
+	content := []byte(store.Get(t, b.folder+"/monday/"+instant+"/shard-0000"))
 	content[len(content)/2] ^= 1
-	b.put("monday/shard-0000", string(content))
+	b.put("monday/"+instant+"/shard-0000", string(content))
 	b.fails(2, "damaged", "backup", "--verify", b.folder+"/monday")
-	store.Remove(t, b.folder+"/monday/shard-0001")
+	store.Remove(t, b.folder+"/monday/"+instant+"/shard-0001")
 	b.fails(2, "damaged", "restore", b.folder+"/monday", "--data", "other")
 }
 

@@ -36,7 +36,9 @@ func TestBuckets(t *testing.T) {
 			test(newBucketShell(newShell(t, cluster), store))
 		})
 	}
-	for name, test := range map[string]func(*testing.T, *s3test.Server){"followers": followersOfABucket, "backups": backupsToABucket} {
+	for name, test := range map[string]func(*testing.T, *s3test.Server){
+		"followers": followersOfABucket, "backups": backupsToABucket, "history": historyOutlastsItsCommands, "lost site": campaignOutlastsItsSite,
+	} {
 		t.Run(name, func(t *testing.T) { // These need clusters of their own.
 			t.Parallel()
 			test(t, store)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -18,7 +19,7 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore BACKUP --data DIR",
 		Short: "Make the first node of a new cluster from a backup",
 		Long: `Fill an empty data folder from a backup, which may be s3://BUCKET/NAME. It becomes the first node
-of a new cluster.
+of a new cluster. It has the backup's latest instant, or the one that --at picks.
 
 Start that node with "shardline serve", and the others, from empty folders, with --join. None
 needs --found. Clients are let in once every shard has all its replicas.`,
@@ -29,6 +30,7 @@ needs --found. Clients are let in once every shard has all its replicas.`,
 	}
 	dataDir := cmd.Flags().String("data", "", "the node's data folder (required)")
 	replicas := cmd.Flags().Int("replicas", 0, "the copies of each shard (default: as many as it had)")
+	at := addAtFlag(cmd)
 	// This admits a folder that a group shares. It is off because other users could
 	// swap the data. Turn it on where you trust all who can write there. See
 	// journal/bugs/105-another-users-folder.md.
@@ -43,7 +45,7 @@ needs --found. Clients are let in once every shard has all its replicas.`,
 		if err := requirePrivateData(*dataDir); err != nil && !*trustsFolder {
 			return err
 		}
-		b, err := restoreBackup(cmd, args[0], *dataDir, *replicas)
+		b, err := restoreBackup(cmd, args[0], *at, *dataDir, *replicas)
 		if err != nil {
 			return err
 		}
@@ -57,8 +59,8 @@ needs --found. Clients are let in once every shard has all its replicas.`,
 	return cmd
 }
 
-func restoreBackup(cmd *cobra.Command, dir, dataDir string, replicas int) (*backup.Backup, error) {
-	b, err := backup.Open(cmd.Context(), dir)
+func restoreBackup(cmd *cobra.Command, dir string, at time.Time, dataDir string, replicas int) (*backup.Backup, error) {
+	b, err := backup.OpenAt(cmd.Context(), dir, at)
 	if err != nil {
 		return nil, err
 	}
@@ -87,6 +89,6 @@ func restoreDev(cmd *cobra.Command, dir string, options localcluster.Options) er
 			return fmt.Errorf("%s already holds a cluster; leave out --restore to start it, or give another --data", options.Dir)
 		}
 	}
-	_, err := restoreBackup(cmd, dir, options.DataDir(0), options.Replicas)
+	_, err := restoreBackup(cmd, dir, time.Time{}, options.DataDir(0), options.Replicas)
 	return err
 }

@@ -205,6 +205,7 @@ type partUpload struct {
 }
 
 func (d *bucketDrain) begin(context.Context) error { return nil }
+func (d *bucketDrain) forgetUnsaved() error        { return nil }
 func (d *bucketDrain) endRound() error             { return nil }
 
 // isSaveDue leaves saves to the ends of rounds, since more would make small parts.

@@ -20,6 +20,8 @@ package exporter
 //
 // A drain to a folder (folder.go) also ends a round at a take's number, which it saves before the round begins.
 //
+// While backups are continuous, takes are saved only once a backup has them (backups.go).
+//
 // A take is put back if its tuples have a priority, or one has text that the file refuses. It counts as a "none", so the round soon ends.
 
 import (
@@ -58,6 +60,8 @@ type destination interface {
 	// save makes the rows so far durable, and then the state. Only then may their takes be acknowledged.
 	save() error
 	isSaveDue(last time.Time) bool
+	// forgetUnsaved is for a restored cluster, which may answer the unsaved takes differently.
+	forgetUnsaved() error
 	// endRound comes before a round's last save.
 	endRound() error
 	// conclude ends a drain that has all its rows, and salvage one that can get no more.
@@ -82,6 +86,8 @@ type drain struct {
 	isReplay bool
 	// refusal is set once this run has put back a take for its text.
 	refusal error
+	// waitsForBackups is set if the cluster's backups were continuous when the drain last asked.
+	waitsForBackups bool
 }
 
 func (d *drain) isParquet() bool { return d.Layout.Format == tabular.Parquet }
@@ -127,6 +133,12 @@ func (d *drain) withLeftovers(err error) error {
 // run makes a round for each bag. Its first save precedes any take, and also any acknowledgement,
 // since the last run may have died before its state was durable.
 func (d *drain) run(ctx context.Context) error {
+	if _, err := d.askBackups(ctx); err != nil {
+		return err
+	}
+	if d.waitsForBackups {
+		d.roundTakes *= longerRounds
+	}
 	bags := d.bags()
 	if d.resumed {
 		bags = append([][]byte{d.state.Bag}, bags...)
@@ -193,6 +205,9 @@ func (d *drain) round(ctx context.Context, write func(batch []byte) error) error
 	}
 	saved, acknowledged := time.Now(), d.startAcknowledging(ctx)
 	save := func() error {
+		if err := d.awaitBackup(ctx); err != nil {
+			return err
+		}
 		if err := errors.Join(acknowledged(), d.to.save()); err != nil {
 			return err
 		}
@@ -245,7 +260,7 @@ func (d *drain) round(ctx context.Context, write func(batch []byte) error) error
 			}
 			d.state.Idle = true
 		}
-		if len(takes) == 0 || d.to.isSaveDue(saved) {
+		if len(takes) == 0 || !d.waitsForBackups && d.to.isSaveDue(saved) {
 			if err := save(); err != nil {
 				return err
 			}

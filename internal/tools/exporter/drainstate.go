@@ -270,8 +270,10 @@ func (d *drain) checkOrigin(ctx context.Context, cluster string) error {
 		}
 		return fmt.Errorf("%s holds an unfinished drain of another space; finish it there", d.path)
 	case sameSpace:
-		if known, err := d.knowsSavedTakes(ctx); known || err != nil {
+		if continues, err := d.continuesInRestored(ctx); err != nil {
 			return err
+		} else if continues {
+			return d.to.forgetUnsaved()
 		}
 	}
 	return fmt.Errorf("%s holds an unfinished drain of another cluster, or this one comes from a backup that is older than the file's rows; "+

@@ -23,6 +23,14 @@ func (d *fileDrain) isSaveDue(last time.Time) bool { return time.Since(last) > s
 
 func (d *fileDrain) endRound() error { return d.file.cutRest(nil) }
 
+// forgetUnsaved leaves the end of a text file to be set aside, since another program may have written it.
+func (d *fileDrain) forgetUnsaved() error {
+	if !d.isParquet() {
+		return nil
+	}
+	return d.file.dropRest()
+}
+
 // Drain moves the waiting matches to the end of the file at path, and counts them.
 // Cluster tells the cluster from others.
 func (e Export) Drain(ctx context.Context, path, cluster string) (uint64, error) {

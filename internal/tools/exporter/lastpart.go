@@ -49,7 +49,7 @@ func (e Export) checkLastPart(ctx context.Context, parts partFolder, cluster str
 	if err != nil || last == nil || last.Cluster == cluster {
 		return err
 	}
-	if known, err := (&drain{Export: e, state: *last}).knowsSavedTakes(ctx); known || err != nil {
+	if known, err := (&drain{Export: e, state: *last}).continuesInRestored(ctx); known || err != nil {
 		return err
 	}
 	return fmt.Errorf("the rows in %s/ are from another cluster, or this one comes from an older backup, and would give some of them again; "+

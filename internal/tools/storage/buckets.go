@@ -172,34 +172,9 @@ func (o object) tidy(ctx context.Context) {
 	_ = o.remove(last)
 }
 
-// claimName is the record that a claimed folder holds. It stays if its owner is killed.
-const claimName = ".unfinished"
+func (buckets) MakeDir(string) error { return nil }
 
-// Claim lists the folder once it has the record, since an earlier owner may fill it and leave until then.
-func (b buckets) Claim(ctx context.Context, folder string) (release func(), err error) {
-	claim, held, err := OpenRecord(ctx, Join(folder, claimName))
-	if err != nil {
-		return nil, err
-	}
-	if held != nil {
-		return nil, ErrInUse
-	}
-	if err := claim.Write(ctx, true); errors.Is(err, ErrOvertaken) {
-		return nil, ErrInUse
-	} else if err != nil {
-		return nil, err
-	}
-	release = func() { claim.tidy(ctx) }
-	entries, err := b.ReadDir(ctx, folder)
-	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return !strings.HasPrefix(e.Name(), claimName) }) {
-		err = ErrInUse
-	}
-	if err != nil {
-		release()
-		return nil, err
-	}
-	return release, nil
-}
+func (buckets) Lock(string) (release func(), err error) { return func() {}, nil }
 
 // Move gives an object of up to 5 GiB another name in its bucket, which no other content may ever get. It has both names for a while.
 // The same call completes a move that was interrupted, and does nothing if the object has lost its old name.

@@ -71,18 +71,16 @@ func (d diskDraft) Commit() error {
 
 func (d diskDraft) Discard() { _ = d.Cleanup() } // A hidden file that is left does no harm.
 
-func (disk) Claim(_ context.Context, path string) (release func(), err error) {
-	if err := durable.MakeDir(vfs.Default, path); err != nil {
-		return nil, err
-	}
+func (disk) MakeDir(path string) error { return durable.MakeDir(vfs.Default, path) }
+
+func (disk) Lock(path string) (release func(), err error) {
 	folder, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	release = func() { _ = folder.Close() }
 	// Some network file systems lock no folders, so only a lock that is taken counts.
-	busy := errors.Is(syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK)
-	if names, _ := folder.Readdirnames(1); busy || len(names) > 0 {
+	if errors.Is(syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
 		release()
 		return nil, ErrInUse
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"path"
 
 	"github.com/minio/minio-go/v7"
@@ -16,8 +17,13 @@ import (
 
 // Record is a small object of JSON that several processes may want to change. Of those that
 // have seen the same version, one succeeds. That takes the place of a lock, which buckets lack.
+// A record on this machine is compared just before it is replaced, so its writers must also lock its folder.
 type Record struct {
 	object
+	// Format, unless it is 0, is written where a program that knows no records looks for it.
+	Format int
+	// file is the path of a record on this machine, whose whole text stands for its ETag.
+	file string
 	// etag is that of the version last read or written, or "" if there was none.
 	etag      string
 	isChecked bool
@@ -25,6 +31,7 @@ type Record struct {
 
 // envelope makes each version differ from all others, so that its ETag never comes back, and its writer can recognise it.
 type envelope struct {
+	Format  int             `json:"format,omitempty"`
 	Version string          `json:"version"`
 	Content json.RawMessage `json:"content"`
 }
@@ -32,13 +39,19 @@ type envelope struct {
 // ErrOvertaken means that another process has changed a record. It may have seen the failed write first.
 var ErrOvertaken = errors.New("another process has changed it")
 
+// ErrNoRecord refuses a file that does not have a record's form.
+var ErrNoRecord = errors.New("is damaged, or is another program's")
+
 // OpenRecord returns a record and its content, which is nil if it does not exist yet.
 func OpenRecord(ctx context.Context, path string) (*Record, json.RawMessage, error) {
-	o, err := locate(path)
-	if err != nil {
-		return nil, nil, err
+	r := &Record{file: path}
+	if InBucket(path) {
+		o, err := locate(path)
+		if err != nil {
+			return nil, nil, err
+		}
+		r = &Record{object: o}
 	}
-	r := &Record{object: o}
 	content, err := r.Read(ctx)
 	return r, content, err
 }
@@ -51,9 +64,39 @@ func (r *Record) Read(ctx context.Context) (json.RawMessage, error) {
 	}
 	var found envelope
 	if err := json.Unmarshal(text, &found); err != nil || found.Content == nil {
-		return nil, fmt.Errorf("%s is damaged, or is another program's", r.path())
+		return nil, fmt.Errorf("%s %w", r.path(), ErrNoRecord)
 	}
 	return found.Content, nil
+}
+
+func (r *Record) path() string {
+	if r.file != "" {
+		return r.file
+	}
+	return r.object.path()
+}
+
+func (r *Record) get(ctx context.Context) (text []byte, etag string, err error) {
+	if r.file == "" {
+		return r.object.get(ctx)
+	}
+	if text, err = os.ReadFile(r.file); errors.Is(err, fs.ErrNotExist) {
+		return nil, "", nil
+	}
+	return text, "text:" + string(text), err
+}
+
+func (r *Record) writeFile(ctx context.Context, text []byte) error {
+	if _, etag, err := r.get(ctx); err != nil {
+		return err
+	} else if etag != "" && etag != r.etag {
+		return fmt.Errorf("%s: %w", r.file, ErrOvertaken)
+	}
+	r.etag = "text:" + string(text)
+	return Replace(ctx, r.file, 0o600, func(w io.Writer) error {
+		_, err := w.Write(text)
+		return err
+	})
 }
 
 // get returns no ETag for an object that does not exist.
@@ -77,16 +120,23 @@ func (o object) get(ctx context.Context) (text []byte, etag string, err error) {
 // Write replaces the version last read or written, or makes the record again if it was deleted.
 // After any error, the write may have taken effect.
 func (r *Record) Write(ctx context.Context, content any) error {
-	if !r.isChecked {
-		if err := r.checkFolder(ctx); err != nil {
-			return err
-		}
-		if err := r.checkConditions(ctx); err != nil {
-			return err
-		}
-		r.isChecked = true
+	if err := r.Check(ctx); err != nil {
+		return err
 	}
 	return r.write(ctx, content)
+}
+
+// Check refuses a place that cannot hold the record. The first Write does that too.
+func (r *Record) Check(ctx context.Context) error {
+	if r.isChecked || r.file != "" {
+		return nil
+	}
+	err := r.checkFolder(ctx)
+	if err == nil {
+		err = r.checkConditions(ctx)
+	}
+	r.isChecked = err == nil
+	return err
 }
 
 func (r *Record) write(ctx context.Context, content any) error {
@@ -94,7 +144,10 @@ func (r *Record) write(ctx context.Context, content any) error {
 	if err != nil {
 		return err
 	}
-	text, _ := json.Marshal(envelope{rand.Text(), encoded}) // It was just encoded.
+	text, _ := json.Marshal(envelope{r.Format, rand.Text(), encoded}) // It was just encoded.
+	if r.file != "" {
+		return r.writeFile(ctx, text)
+	}
 	for {
 		etag, err := r.put(ctx, text, ifMatch(r.etag))
 		if err == nil {

@@ -24,8 +24,10 @@ type Store interface {
 	// Create begins a file that gets its name, in place of any other, only when it is whole.
 	Create(ctx context.Context, path string, perm fs.FileMode) (Draft, error)
 	Remove(ctx context.Context, path string) error
-	// Claim keeps other claims out of a new or empty folder, until release. It fails with ErrInUse for any other folder.
-	Claim(ctx context.Context, folder string) (release func(), err error)
+	// MakeDir durably makes a folder, unless it exists.
+	MakeDir(path string) error
+	// Lock fails with ErrInUse until another's lock of the folder is released. Buckets have no locks, and always grant it.
+	Lock(folder string) (release func(), err error)
 }
 
 // File is open for reading. Any goroutine may call its methods.
@@ -50,8 +52,8 @@ type Draft interface {
 var (
 	// ErrChanged means that a file is no longer the one that was found under its name.
 	ErrChanged = errors.New("the file changed while it was being read")
-	// ErrInUse refuses a claim.
-	ErrInUse = errors.New("in use or not empty")
+	// ErrInUse refuses a lock.
+	ErrInUse = errors.New("in use")
 )
 
 const scheme = "s3://"

@@ -41,7 +41,7 @@ func TestBuckets(t *testing.T) {
 	server := s3test.Start(t)
 	for name, test := range map[string]func(bench){
 		"faults": objectsSurviveFaults, "listing": listingsArePaged, "change": aChangedObjectFailsItsReads, "cut": aCutIsNeverAnEnd,
-		"draft": aDraftIsUnseen, "record": oneWriterOfARecordWins, "conditions": ignoredConditionsAreRefused, "claim": oneClaimWins,
+		"draft": aDraftIsUnseen, "record": oneWriterOfARecordWins, "conditions": ignoredConditionsAreRefused, "file": oneWriterOfAFolderWins,
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := bench{t, server, server.Proxy(t), server.Folder()}
@@ -191,28 +191,32 @@ func ignoredConditionsAreRefused(b bench) {
 			}
 			return s3test.None
 		})
-		_, err := For(b.folder).Claim(b.Context(), b.folder)
-		require.ErrorContains(b, err, "ignores the conditions")
+		record, _, err := OpenRecord(b.Context(), b.folder+"/r")
+		require.NoError(b, err)
+		require.ErrorContains(b, record.Write(b.Context(), true), "ignores the conditions")
 		require.Empty(b, b.List(b.T, b.folder))
 	}
 }
 
-func oneClaimWins(b bench) {
-	for _, folder := range []string{b.folder, b.TempDir()} {
-		claim := func() (func(), error) { return For(folder).Claim(b.Context(), folder) }
-		release, err := claim()
+func oneWriterOfAFolderWins(b bench) {
+	folder := b.TempDir()
+	release, err := For(folder).Lock(folder)
+	require.NoError(b, err)
+	_, err = For(folder).Lock(folder)
+	require.ErrorIs(b, err, ErrInUse)
+	release()
+	release, err = For(folder).Lock(folder)
+	require.NoError(b, err)
+	release()
+
+	first, _, err := OpenRecord(b.Context(), folder+"/record")
+	require.NoError(b, err)
+	for version := range 2 {
+		second, _, err := OpenRecord(b.Context(), folder+"/record")
 		require.NoError(b, err)
-		_, err = claim()
-		require.ErrorIs(b, err, ErrInUse)
-		release()
-		release, err = claim()
-		require.NoError(b, err)
-		require.NoError(b, b.replace(folder+"/a", "x"))
-		release()
-		_, err = claim()
-		require.ErrorIs(b, err, ErrInUse)
+		require.NoError(b, first.Write(b.Context(), version))
+		require.ErrorIs(b, second.Write(b.Context(), version), ErrOvertaken)
 	}
-	require.Equal(b, []string{"a"}, b.List(b.T, b.folder))
 }
 
 // S3 lists an object and a folder of one name side by side. SeaweedFS does not, so a mock answers.

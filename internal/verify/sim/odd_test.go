@@ -253,7 +253,7 @@ func (o *oddity) adminCommand() (name string, body []byte) {
 	s := o.s
 	name = world.Pick(s.World, admin.GetStatus, admin.ListBags, admin.ListSpaces, admin.CreateSpace, admin.CreateSpace,
 		admin.DropSpace, admin.EmptySpace, admin.DrainNode, admin.RemoveNode, admin.PutSetting, admin.DeleteSetting,
-		admin.BeginBackup, admin.ReadBackup, admin.KeepBackup, admin.EndBackup, "unknown")
+		admin.BeginBackup, admin.ReadBackup, admin.KeepBackup, admin.EndBackup, admin.GetBackups, "unknown")
 	if s.Chance(0.2) {
 		return name, []byte(world.Pick(s.World, "", "null", "{}", "[]", `{"id":-1}`))
 	}

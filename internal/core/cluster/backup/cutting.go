@@ -151,7 +151,7 @@ func (k *cutting) readCatalog(next func(admin.BackupCatalog)) {
 		}
 		next(admin.BackupCatalog{
 			Cluster: catalog.ClusterName(state.Cluster), ClusterVersion: view.ClusterVersion, Replicas: state.Replicas,
-			Spaces: view.Spaces(), LastSpace: state.LastSpace, Settings: view.SettingsToBackUp(), Bags: view.Bags(),
+			Spaces: view.Spaces(), LastSpace: state.LastSpace, Settings: view.SettingsToBackUp(), Bags: view.Bags(), Branch: k.s.node.Branch(),
 		})
 	})
 }

@@ -137,16 +137,22 @@ func (s *Service) readPinned(p *pin, m *Order, reply func(*Reply, error)) {
 		held.reader = reply
 	default:
 		held.reader = reply
-		s.readChunk(p, m.Shard)
+		s.readChunk(p, m.Shard, slices.Clone(m.Parent))
 	}
 }
 
-func (s *Service) readChunk(p *pin, shard uint32) {
+func (s *Service) readChunk(p *pin, shard uint32, parent []byte) {
 	held := p.shards[shard]
+	follows := held.read == 0 && len(parent) > 0
 	var chunk []byte
 	var last bool
 	var err error
-	s.env.Go(func() { chunk, last, err = held.exporter.Next(chunkBytes) }, func() {
+	s.env.Go(func() {
+		if follows {
+			held.exporter.FollowParent(parent, consensus.Descends)
+		}
+		chunk, last, err = held.exporter.Next(chunkBytes)
+	}, func() {
 		held.reader(&Reply{Chunk: chunk}, err)
 		held.reader, held.chunk, held.last, held.read = nil, chunk, last, held.read+1
 		if held.dropped || err != nil {

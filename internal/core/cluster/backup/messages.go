@@ -9,7 +9,7 @@ const (
 	stepPrepare orderStep = iota + 1
 	stepFreeze            // SlackMillis → Shards, Freeze
 	stepCapture           // Freeze
-	stepRead              // Shard, Number → Chunk
+	stepRead              // Shard, Number, Parent → Chunk
 	stepKeep
 	stepEnd
 	stepEcho
@@ -28,6 +28,8 @@ type Order struct {
 	Origin, Holder uint64
 	// SlackMillis is how much longer than usual the step may take.
 	SlackMillis uint32 `msg:",omitempty"`
+	// Parent is admin.BackupChunk's.
+	Parent []byte `msg:",omitempty"`
 }
 
 // Reply answers an Order.

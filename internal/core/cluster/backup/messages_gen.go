@@ -10,12 +10,16 @@ import (
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.SlackMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.Parent == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -50,6 +54,11 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "SlackMillis"
 			o = append(o, 0xab, 0x53, 0x6c, 0x61, 0x63, 0x6b, 0x4d, 0x69, 0x6c, 0x6c, 0x69, 0x73)
 			o = msgp.AppendUint32(o, z.SlackMillis)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Parent"
+			o = append(o, 0xa6, 0x50, 0x61, 0x72, 0x65, 0x6e, 0x74)
+			o = msgp.AppendBytes(o, z.Parent)
 		}
 	}
 	return
@@ -131,6 +140,12 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "SlackMillis")
 				return
 			}
+		case "Parent":
+			z.Parent, bts, err = msgp.ReadBytesBytes(bts, z.Parent)
+			if err != nil {
+				err = msgp.WrapError(err, "Parent")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -145,7 +160,7 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Order) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 7 + msgp.Uint64Size + 5 + msgp.Uint8Size + 7 + msgp.Uint64Size + 6 + msgp.Uint32Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 12 + msgp.Uint32Size
+	s = 1 + 3 + msgp.Uint64Size + 7 + msgp.Uint64Size + 5 + msgp.Uint8Size + 7 + msgp.Uint64Size + 6 + msgp.Uint32Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 12 + msgp.Uint32Size + 7 + msgp.BytesPrefixSize + len(z.Parent)
 	return
 }
 

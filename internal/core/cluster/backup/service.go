@@ -38,6 +38,8 @@ type Node interface {
 	Awake() time.Duration
 	Catalog() *catalog.State
 	View() *topology.View
+	// Branch tells the cluster from copies of its folders.
+	Branch() uint64
 	// Sync calls done once View is at least as new as the catalog was at this call.
 	Sync(done func(error))
 	Leader(shard uint32) (consensus.NodeID, bool)
@@ -78,7 +80,7 @@ func New(e env.Env, node Node) *Service { return &Service{env: e, node: node} }
 
 // IsCommand reports whether an administrative command is one for Command.
 func IsCommand(command string) bool {
-	return slices.Contains([]string{admin.BeginBackup, admin.ReadBackup, admin.KeepBackup, admin.EndBackup}, command)
+	return slices.Contains([]string{admin.BeginBackup, admin.ReadBackup, admin.KeepBackup, admin.EndBackup, admin.GetBackups}, command)
 }
 
 // Command fails with "unavailable" if the same command may yet succeed.
@@ -93,10 +95,12 @@ func (s *Service) Command(command string, body []byte, done func(reply []byte, e
 		done(nil, errcode.New(errcode.Overloaded, "too many commands of backups are in progress on this node"))
 	case len(body) > 0 && json.Unmarshal(body, &fields) != nil || len(fields.Holders) > limits.Shards:
 		done(nil, errcode.New(errcode.Invalid, "the body of %s is malformed", command))
+	case command == admin.GetBackups:
+		s.describe(done)
 	case command == admin.BeginBackup:
 		(&cutting{s: s, id: s.env.Random() | 1, supports: wire.OrVersion1(fields.Supports), done: done, seekUntil: s.node.Awake() + leaderSeekTime}).start()
 	case command == admin.ReadBackup:
-		read := Order{Backup: fields.ID, Step: stepRead, Shard: fields.Shard, Number: fields.Number}
+		read := Order{Backup: fields.ID, Step: stepRead, Shard: fields.Shard, Number: fields.Number, Parent: fields.Parent}
 		s.order(consensus.NodeID(fields.Holder), read, func(m *Reply, err error) { done(m.Chunk, err) })
 	default:
 		step := stepKeep
@@ -105,6 +109,22 @@ func (s *Service) Command(command string, body []byte, done func(reply []byte, e
 		}
 		s.notify(fields.Holders, fields.ID, step)
 		done([]byte("{}"), nil)
+	}
+}
+
+// describe asks the catalog's leader only while backups are continuous, so that other drains go on without it.
+func (s *Service) describe(done func(reply []byte, err error)) {
+	reply := func(err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		done(json.Marshal(s.node.View().Backups()))
+	}
+	if s.node.View().Backups().IsContinuous() {
+		s.node.Sync(reply)
+	} else {
+		reply(nil)
 	}
 }
 

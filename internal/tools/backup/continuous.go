@@ -1,0 +1,139 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/pace"
+	"github.com/shardline/shardline/internal/tools/storage"
+)
+
+// failurePause is the longest wait for another try after a failed backup.
+const failurePause = 5 * time.Second
+
+// Repeat adds an instant to dir at each interval, and gives it to stored, until ctx ends. It outlasts failures, unless the
+// first backup meets one that is not the cluster's. From its first try until Stop, the cluster's drains wait for backups.
+func (t *Taker) Repeat(ctx context.Context, dir string, every time.Duration, stored func(*Manifest)) error {
+	if version := t.Cluster.ClusterVersion(); version < wire.Version6 {
+		return fmt.Errorf("continuous backups need cluster version 6, and this cluster has %d; upgrade its nodes", version)
+	}
+	t.every = every
+	for hasWorked := false; ; {
+		next := time.Now().Add(every)
+		m, err := t.Take(ctx, dir)
+		switch _, isFinal := errors.AsType[refusal](err); {
+		case err == nil:
+			hasWorked = true
+			stored(m)
+		case ctx.Err() != nil:
+		case isFinal || !hasWorked && !passing(err):
+			return fmt.Errorf("no backup was made: %w", err)
+		default:
+			t.warn(fmt.Errorf("no backup was made, and another will be tried: %w", err))
+			next = time.Now().Add(min(every, failurePause))
+		}
+		if !pace.Sleep(ctx, time.Until(next)) || ctx.Err() != nil {
+			return nil
+		}
+	}
+}
+
+// Stop tells the cluster that its backups are no longer continuous.
+func (t *Taker) Stop(ctx context.Context) error {
+	return t.changeMark(ctx, func(mark *admin.BackupMark) error {
+		mark.Folder, mark.Every, mark.Since = "", 0, time.Time{}
+		return nil
+	})
+}
+
+// markBegun returns the number of the next backup, or zero if drains do not wait for those of this history.
+func (t *Taker) markBegun(ctx context.Context, h *history) (number uint64, err error) {
+	if t.every == 0 {
+		return 0, nil
+	}
+	folder := storage.Join(h.dir)
+	if !storage.InBucket(folder) {
+		if folder, err = filepath.Abs(folder); err != nil {
+			return 0, err
+		}
+	}
+	err = t.changeMark(ctx, func(mark *admin.BackupMark) error {
+		if mark.Folder != folder {
+			if err := t.checkFirst(ctx, h, mark); err != nil {
+				return err
+			}
+			mark.Folder, mark.Since = folder, time.Now().UTC()
+		}
+		mark.Begun++
+		mark.Every, number = t.every, mark.Begun
+		return nil
+	})
+	return number, err
+}
+
+// checkFirst keeps a command that would be refused from making drains wait.
+func (t *Taker) checkFirst(ctx context.Context, h *history, mark *admin.BackupMark) error {
+	if mark.IsContinuous() {
+		return refusal{fmt.Errorf("the cluster's continuous backups go to %s; to change that, end their command and run `shardline backup --stop`", mark.Folder)}
+	}
+	var status admin.Status
+	reply, err := t.insist(ctx, admin.GetStatus, struct{}{}, t.MaxWait, passing)
+	if err == nil {
+		err = json.Unmarshal(reply, &status)
+	}
+	if err != nil {
+		return err
+	}
+	return h.checkCluster(status.Cluster)
+}
+
+func (t *Taker) markStored(ctx context.Context, number uint64, m *Manifest) error {
+	if m.Catalog.ClusterVersion < wire.Version6 { // Older nodes would put the mark into their backups.
+		return nil
+	}
+	return t.changeMark(ctx, func(mark *admin.BackupMark) error {
+		if number > mark.Stored || !mark.IsContinuous() {
+			mark.Taken, mark.Stored = m.Taken, max(mark.Stored, number)
+		}
+		return nil
+	})
+}
+
+// changeMark calls change again if the mark has changed meanwhile, perhaps by this very call.
+func (t *Taker) changeMark(ctx context.Context, change func(*admin.BackupMark) error) error {
+	for {
+		var settings []admin.Setting
+		reply, err := t.insist(ctx, admin.ListSettings, struct{}{}, t.MaxWait, passing)
+		if err == nil {
+			err = json.Unmarshal(reply, &settings)
+		}
+		if err != nil {
+			return err
+		}
+		old := admin.Setting{Key: admin.BackupMarkKey}
+		if i := slices.IndexFunc(settings, func(s admin.Setting) bool { return s.Key == old.Key }); i >= 0 {
+			old = settings[i]
+		}
+		var mark admin.BackupMark
+		_ = json.Unmarshal([]byte(old.Value), &mark) // There may be none yet.
+		if err := change(&mark); err != nil {
+			return err
+		}
+		value, _ := json.Marshal(mark) // It is plain data.
+		if string(value) == old.Value {
+			return nil
+		}
+		put := admin.SettingChange{Setting: admin.Setting{Key: old.Key, Value: string(value)}, Given: []admin.Setting{old}}
+		if _, err = t.insist(ctx, admin.PutSetting, put, t.MaxWait, passing); !errors.Is(err, &errcode.Error{Code: errcode.Exists}) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,200 @@
+package backup_test
+
+import (
+	cryptorand "crypto/rand"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/tools/backup"
+	"github.com/shardline/shardline/internal/tools/localcluster"
+	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
+)
+
+func add(t *testing.T, taker *backup.Taker, dir string) *backup.Manifest {
+	m, err := taker.Take(bounded(t), dir)
+	require.NoError(t, err)
+	return m
+}
+
+// writeScores writes tuples that do not compress.
+func writeScores(t *testing.T, client *shardline.Client, count int) (tuples []shardline.Tuple) {
+	for range count {
+		tuples = append(tuples, shardline.Tuple{"score", rand.Int64(), fmt.Sprintf("%x%x", rand.Uint64(), rand.Uint64())})
+	}
+	for batch := range slices.Chunk(tuples, 10_000) {
+		require.NoError(t, client.OutMany(bounded(t), batch))
+	}
+	return tuples
+}
+
+func requireScores(t *testing.T, cluster *localcluster.Cluster, want []shardline.Tuple) {
+	got := scan(t, connect(t, cluster), "score", shardline.Int, shardline.String)
+	require.Len(t, got, len(want))
+	for i := range want {
+		require.Equal(t, want[i], got[i])
+	}
+	cluster.Stop()
+}
+
+func folderBytes(t *testing.T, dir string) (total int64) {
+	require.NoError(t, filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && !info.IsDir() {
+			total += info.Size()
+		}
+		return err
+	}))
+	return total
+}
+
+func TestEveryInstantOfAHistoryHoldsEveryJobOnce(t *testing.T) {
+	t.Parallel()
+	cluster, dir := clustertest.Start(t, localcluster.Options{Shards: 4}), t.TempDir()
+	client := connect(t, cluster)
+	_, err := client.CreateSpace(bounded(t), "screen", map[string]int{"job": 1})
+	require.NoError(t, err)
+	ballast, bulk := writeScores(t, client, 20_000), writeBulk(t, client)
+	c, taker := startCampaign(t, client.Space("screen")), newTaker(t, cluster.Addrs()...)
+	before, longest := map[time.Time]int64{}, 0
+	for i := range 6 {
+		finished, node := c.goOn(t), i%3
+		if i > 0 {
+			time.AfterFunc(rand.N(30*time.Millisecond), func() { cluster.Kill(node) })
+		}
+		m := add(t, taker, dir)
+		before[m.Taken] = finished
+		for _, shard := range m.Shards {
+			longest = max(longest, len(shard.Earlier))
+		}
+		if i > 0 {
+			<-cluster.Exited(node)
+			require.NoError(t, cluster.Restart(bounded(t), node))
+			require.NoError(t, cluster.WaitReady(bounded(t)))
+		}
+	}
+	require.Equal(t, 5, longest, "a new leader goes on with the chain")
+	c.stop()
+	cluster.Stop()
+	for taken, finished := range before {
+		restored := restoreAt(t, dir, taken, 1)
+		client := connect(t, restored)
+		c.audit(t, client.Space("screen"), finished)
+		requireBulk(t, client, bulk)
+		requireScores(t, restored, ballast)
+	}
+}
+
+func TestAnIncrementHasEveryFeature(t *testing.T) {
+	t.Parallel()
+	cluster, dir := clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: fixtureShards}), t.TempDir()
+	client, taker := connect(t, cluster), newTaker(t, cluster.Addrs()...)
+	for i := range 24 { // Every shard gets enough for its chain to go on.
+		noise := make([]byte, 1<<20)
+		_, _ = cryptorand.Read(noise) // It never fails.
+		require.NoError(t, client.Out(bounded(t), shardline.Tuple{fmt.Sprint("ballast", i), noise}))
+	}
+	older := writeNewestPart(t, client, "older")
+	add(t, taker, dir)
+	newer := writeNewestPart(t, client, "newer")
+	add(t, taker, dir)
+	for _, shard := range add(t, taker, dir).Shards {
+		require.Len(t, shard.Earlier, 2)
+	}
+	checkParts(t, connect(t, restore(t, dir, 1)), older, newer)
+}
+
+func TestALongHistorySendsLittleAndStaysSmall(t *testing.T) {
+	t.Parallel()
+	cluster, dir := clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 1}), t.TempDir()
+	client, taker := connect(t, cluster), newTaker(t, cluster.Addrs()...)
+	scores := writeScores(t, client, 100_000)
+	whole, sent, counts := add(t, taker, dir).Sent(), int64(0), map[time.Time]int{}
+	const instants = 40
+	for range instants {
+		scores = append(scores, writeScores(t, client, 1000)...)
+		m := add(t, taker, dir)
+		require.Less(t, len(m.Shards[0].Earlier), 16)
+		sent, counts[m.Taken] = sent+m.Sent(), len(scores)
+	}
+	require.Less(t, sent/instants, whole/20)
+
+	all, err := backup.List(t.Context(), dir)
+	require.NoError(t, err)
+	taker.Keep = time.Since(all[30].Taken)
+	counts[add(t, taker, dir).Taken] = len(scores)
+	kept, err := backup.List(t.Context(), dir)
+	require.NoError(t, err)
+	require.Less(t, len(kept), 13)
+	require.GreaterOrEqual(t, kept[len(kept)-1].Taken.Sub(kept[0].Taken), taker.Keep)
+	for _, instant := range kept {
+		b, err := backup.OpenAt(t.Context(), dir, instant.Taken)
+		require.NoError(t, err)
+		require.NoError(t, b.Verify(t.Context(), func(int) {}))
+	}
+	requireScores(t, restoreAt(t, dir, kept[0].Taken, 1), scores[:counts[kept[0].Taken]])
+
+	require.NoError(t, client.EmptySpace(bounded(t), "default"))
+	taker.Keep = time.Nanosecond
+	for range 3 {
+		add(t, taker, dir)
+	}
+	require.Less(t, folderBytes(t, dir), whole/100, "what is gone from the cluster leaves the history too")
+}
+
+func TestAnInstantDoesNotBuildOnAMissingLayer(t *testing.T) {
+	t.Parallel()
+	cluster, dir := clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 1}), t.TempDir()
+	client, taker := connect(t, cluster), newTaker(t, cluster.Addrs()...)
+	scores := writeScores(t, client, 10_000)
+	var folders []string
+	for range 3 {
+		scores = append(scores, writeScores(t, client, 500)...)
+		add(t, taker, dir)
+		folders = append(folders, instantFolder(t, dir))
+	}
+	require.NoError(t, os.RemoveAll(folders[1]))
+	require.Len(t, add(t, taker, dir).Shards[0].Earlier, 1)
+	requireScores(t, restore(t, dir, 1), scores)
+
+	require.NoError(t, os.Remove(filepath.Join(dir, "backup.json")))
+	_, err := taker.Take(bounded(t), dir)
+	require.ErrorContains(t, err, "has instants but no backup.json")
+	old := t.TempDir()
+	require.NoError(t, os.CopyFS(old, os.DirFS(filepath.Join(releases, "0.5", "backup"))))
+	_, err = taker.Take(bounded(t), old)
+	require.ErrorContains(t, err, "before 0.6")
+}
+
+// A cluster that goes on from older disks gives the numbers of the last instant's tuples to others.
+func TestAnInstantDoesNotBuildOnAnotherHistory(t *testing.T) {
+	t.Parallel()
+	options, dir, older := localcluster.Options{Dir: t.TempDir(), Nodes: 1, Shards: 1}, t.TempDir(), t.TempDir()
+	cluster := clustertest.Start(t, options)
+	shared := writeScores(t, connect(t, cluster), 1000)
+	cluster.Stop()
+	data := filepath.Join(options.DataDir(0), "data")
+	require.NoError(t, os.CopyFS(older, os.DirFS(data)))
+
+	cluster = clustertest.Start(t, options)
+	writeScores(t, connect(t, cluster), 5000)
+	add(t, newTaker(t, cluster.Addrs()...), dir)
+	cluster.Stop()
+
+	require.NoError(t, os.RemoveAll(data))
+	require.NoError(t, os.CopyFS(data, os.DirFS(older)))
+	cluster = clustertest.Start(t, options)
+	client := connect(t, cluster)
+	for range 20 {
+		shared = append(shared, writeScores(t, client, 500)...)
+	}
+	add(t, newTaker(t, cluster.Addrs()...), dir)
+	requireScores(t, restore(t, dir, 1), shared)
+}
