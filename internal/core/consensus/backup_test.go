@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
@@ -82,4 +83,28 @@ func TestACutFailsIfItsCheckpointDoes(t *testing.T) {
 	cut, _ := freeze(w, leader)
 	_, err := capture(w, cut)
 	require.ErrorIs(t, err, errCutUnsaved)
+}
+
+func TestOnlyACheckpointOfTheSameHistoryDescends(t *testing.T) {
+	at := func(applied, term uint64, marks ...landmark) []byte {
+		encoded, err := json.Marshal(header{Version: headerVersion, Applied: applied, Term: term, Landmarks: marks})
+		require.NoError(t, err)
+		return encoded
+	}
+	first, second := landmark{Term: 2, Index: 10}, landmark{2, 11, 0xaa}
+	earlier := at(50, 2, first, second)
+	require.True(t, Descends(earlier, earlier))
+	require.True(t, Descends(at(90, 3, first, second, landmark{Term: 3, Index: 51}), earlier))
+	require.True(t, Descends(at(90, 3, second, landmark{Term: 3, Index: 51}), earlier))
+	for name, other := range map[string][]byte{
+		"behind":              at(49, 2, first, second),
+		"elected before it":   at(90, 3, first, second, landmark{Term: 3, Index: 50}),
+		"other entries":       at(90, 2, first, landmark{2, 11, 0xbb}),
+		"no common landmarks": at(90, 3, landmark{Term: 3, Index: 51}),
+		"no landmarks":        at(90, 2),
+		"after a loss":        at(90, leastTermAfterLoss+mostLostTerms, first, second),
+		"damaged":             []byte("{"),
+	} {
+		require.False(t, Descends(other, earlier), name)
+	}
 }

@@ -96,8 +96,8 @@ func TestAnIncrementHasEveryFeature(t *testing.T) {
 	t.Parallel()
 	cluster, dir := clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: fixtureShards}), t.TempDir()
 	client, taker := connect(t, cluster), newTaker(t, cluster.Addrs()...)
-	for i := range 24 { // Every shard gets enough for its chain to go on.
-		noise := make([]byte, 1<<20)
+	for i := range 32 { // Every shard gets enough for its chain to go on.
+		noise := make([]byte, 768<<10)
 		_, _ = cryptorand.Read(noise) // It never fails.
 		require.NoError(t, client.Out(bounded(t), shardline.Tuple{fmt.Sprint("ballast", i), noise}))
 	}
@@ -180,7 +180,7 @@ func TestAnInstantDoesNotBuildOnAnotherHistory(t *testing.T) {
 	cluster := clustertest.Start(t, options)
 	shared := writeScores(t, connect(t, cluster), 1000)
 	cluster.Stop()
-	data := filepath.Join(options.DataDir(0), "data")
+	data := options.DataDir(0)
 	require.NoError(t, os.CopyFS(older, os.DirFS(data)))
 
 	cluster = clustertest.Start(t, options)
