@@ -93,7 +93,7 @@ func (l *Layers) read(e extent) ([]byte, error) {
 }
 
 // visitBlocks may visit blocks that overlap, since replicas cut them differently.
-func (l *Layers) visitBlocks(k BagKey, from uint64, visit func(*block) bool) error {
+func (l *Layers) visitBlocks(k BagKey, from uint64, visit func(blk *block, stored []byte) bool) error {
 	blocks := l.blocks[k]
 	for _, stored := range blocks[sort.Search(len(blocks), func(i int) bool { return blocks[i].end > from }):] {
 		value, err := l.read(stored.extent)
@@ -101,7 +101,7 @@ func (l *Layers) visitBlocks(k BagKey, from uint64, visit func(*block) bool) err
 			return err
 		}
 		blk, err := blockSource{}.decode(nil, stored.end, value)
-		if err != nil || !visit(blk) {
+		if err != nil || !visit(blk, value) {
 			return err
 		}
 	}

@@ -162,7 +162,8 @@ func (x *Exporter) appendRun(chunk []byte, old *oldBag, key []byte, size, maxByt
 // earlierState has what a partial snapshot refers to. It is the replica's own checkpoint, or a backup's Layers.
 type earlierState interface {
 	// visitBlocks visits, in the order of their ends, a bag's blocks that end after from, until visit returns false.
-	visitBlocks(k BagKey, from uint64, visit func(*block) bool) error
+	// stored is nil, or a value that has just the block's tuples.
+	visitBlocks(k BagKey, from uint64, visit func(blk *block, stored []byte) bool) error
 	bulkRecord(key []byte) (value []byte, found bool, err error)
 	// fail is told of an error of those two, and returns the import's.
 	fail(err error) error
@@ -220,9 +221,16 @@ func (im *Importer) resolve(k kind, key, reference []byte) error {
 		p = &packed{}
 	}
 	next := first
-	err := im.own.visitBlocks(bagKey, first, func(own *block) bool {
+	err := im.own.visitBlocks(bagKey, first, func(own *block, stored []byte) bool {
 		from := max(own.first, next)
 		next = own.end
+		// A block that is wanted whole keeps its columns, and is not compressed again.
+		if stored != nil && from == own.first && (isRun && own.end <= end || from == first && own.end == end && lacking == uint64(own.slots())) {
+			lacking, im.unchecked = lacking-uint64(own.slots()), im.unchecked+len(stored)
+			im.key = appendNumbers(append(im.key[:homeBytes], key[:len(key)-8]...), own.end)
+			im.tables.add(edit{key: im.key, value: stored})
+			return own.end < end
+		}
 		if own.openRows(); isRun {
 			p.first = from
 		}
@@ -246,7 +254,7 @@ func (im *Importer) resolve(k kind, key, reference []byte) error {
 	return nil
 }
 
-func (x *Exporter) visitBlocks(k BagKey, from uint64, visit func(*block) bool) error {
+func (x *Exporter) visitBlocks(k BagKey, from uint64, visit func(blk *block, stored []byte) bool) error {
 	value, found, err := x.view.get(x.home.bagKey(k))
 	if !found {
 		return err
@@ -255,9 +263,9 @@ func (x *Exporter) visitBlocks(k BagKey, from uint64, visit func(*block) bool) e
 	if err != nil {
 		return err
 	}
-	err = b.sourceIn(x.home, k.Space()).read(x.view, from, b.storedEnd, visit)
+	err = b.sourceIn(x.home, k.Space()).read(x.view, from, b.storedEnd, func(blk *block) bool { return visit(blk, nil) })
 	if last := b.openBlock(); last != nil {
-		visit(last)
+		visit(last, nil)
 	}
 	return err
 }
