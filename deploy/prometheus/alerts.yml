@@ -54,7 +54,7 @@ groups:
         annotations:
           summary: "No job of {{ $labels.bag }} in {{ $labels.space }} has finished for 30 minutes. Check the workers, and run `shardline status`."
       - alert: ShardlineBackupLate
-        expr: min by (job) (shardline_backup_age_seconds) > 3 * max by (job) (shardline_backup_interval_seconds)
+        expr: min by (job) (shardline_backup_age_seconds) > 3 * max by (job) (shardline_backup_interval_seconds > 0)
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -1,10 +1,12 @@
 package server_test
 
 import (
+	"math"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -80,4 +82,21 @@ func TestAGroupsFirstElectionIsNotUnplanned(t *testing.T) {
 	require.NoError(t, f.Restart(f.ctx, 0))
 	f.roundTrip(f.connect())
 	require.NotZero(t, f.forcedElections())
+}
+
+func TestMetricsHaveTheAgeOfTheLastBackup(t *testing.T) {
+	t.Parallel()
+	f, dir := start(t, 1), t.TempDir()
+	require.True(t, math.IsInf(f.metric(0, "shardline_backup_age_seconds"), 1))
+	before := time.Now().Truncate(time.Millisecond)
+	f.mustRun("backup", dir)
+	require.LessOrEqual(t, f.metric(0, "shardline_backup_age_seconds"), time.Since(before).Seconds())
+	require.Zero(t, f.metric(0, "shardline_backup_interval_seconds"))
+
+	before = time.Now().Truncate(time.Millisecond)
+	f.background(f.command("backup", dir, "--every", "1h"))
+	f.eventually(func() bool { return f.metric(0, "shardline_backup_age_seconds") <= time.Since(before).Seconds() })
+	require.EqualValues(t, 3600, f.metric(0, "shardline_backup_interval_seconds"))
+	f.mustRun("backup", "--stop")
+	require.Zero(t, f.metric(0, "shardline_backup_interval_seconds"))
 }

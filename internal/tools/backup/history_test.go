@@ -190,6 +190,7 @@ func TestAnInstantDoesNotBuildOnAnotherHistory(t *testing.T) {
 
 	require.NoError(t, os.RemoveAll(data))
 	require.NoError(t, os.CopyFS(data, os.DirFS(older)))
+	options.Args = []string{"--memory-dir", t.TempDir()} // Another machine does not know that the disk is older.
 	cluster = clustertest.Start(t, options)
 	client := connect(t, cluster)
 	for range 20 {
