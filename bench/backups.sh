@@ -32,8 +32,8 @@ for _ in 1 2 3; do
 done
 
 campaign() { # NAME
-  shardline bench campaign --addr $SHARDLINE_ADDR --space "$1$round" --duration "${seconds}s" --json 2>/dev/null |
-    jq -c --arg name "$1" '{$name, jobs_per_s, finish_p99_ms, max_stall_ms, verified}'
+  shardline bench campaign --addr $SHARDLINE_ADDR --space "bench-$1$round" --duration "${seconds}s" --json 2>>bench.log |
+    jq -c --arg name "$1" '{$name, jobs_per_s, finish_p99_ms, max_stall_ms, verified}' || { cat bench.log; exit 1; }
 }
 for round in $(seq "$rounds"); do
   campaign without

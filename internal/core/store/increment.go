@@ -24,6 +24,8 @@ const (
 
 	// A bundle has bundlePairs pairs on average, and ends once it has mostBundleBytes.
 	bundlePairs, mostBundleBytes = 64, 64 << 10
+	// leftOutPerLayerByte is how many old bytes count as one of a chunk, which bounds the time for which it reads.
+	leftOutPerLayerByte = 64
 	// mostParentBags bounds a request. Any further bags are sent whole.
 	mostParentBags = 16 << 10
 )

@@ -76,8 +76,14 @@ func (x *Exporter) Next(maxBytes int) (chunk []byte, last bool, err error) {
 	if x.chunks == 1 {
 		chunk = appendSized(chunk, x.record)
 	}
-	// What is left out counts towards maxBytes, since it is as much work for both sides.
+	// What is left out counts towards maxBytes, since it is as much work for both sides. A backup skips most of that work.
 	leftOut := 0
+	counted := func() int {
+		if x.tellsLeftOut {
+			return leftOut / leftOutPerLayerByte
+		}
+		return leftOut
+	}
 	for empty := true; len(x.kinds) > 0 && x.splitting == nil; {
 		k := x.kinds[0]
 		prefix := x.home.key(k)
@@ -90,11 +96,11 @@ func (x *Exporter) Next(maxBytes int) (chunk []byte, last bool, err error) {
 			key = key[homeBytes:]
 			old, isOld := x.oldBagOf(k, key, value)
 			switch size := len(chunk) + len(key) + len(value) + framing; {
-			case !empty && size+leftOut > min(maxBytes, MostChunkBytes):
+			case !empty && size+counted() > min(maxBytes, MostChunkBytes):
 				x.resume = slices.Clone(key)
 			case isOld && k == kindBlock && old.isDense:
 				var bytes int
-				chunk, x.resume, bytes, failure = x.appendRun(chunk, old, key, len(value), maxBytes-leftOut)
+				chunk, x.resume, bytes, failure = x.appendRun(chunk, old, key, len(value), maxBytes-counted())
 				leftOut, empty, skips = leftOut+bytes, false, true
 			case isOld && k == kindBlock:
 				chunk, failure = old.appendReference(chunk, x.view, key, value)

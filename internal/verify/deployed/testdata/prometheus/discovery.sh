@@ -25,7 +25,12 @@ tests:
     input_series:
       - {series: 'up{job="shardline", instance="a"}', values: 1x30}
       - {series: 'shardline_members{job="shardline", instance="a"}', values: 1x10 2x20}
+      - {series: 'shardline_backup_age_seconds{job="shardline", instance="a"}', values: 30x10 90+60x20}
+      - {series: 'shardline_backup_interval_seconds{job="shardline", instance="a"}', values: 60x20 0x10}
     promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="ShardlineBackupLate"})', eval_time: 11m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="ShardlineBackupLate", alertstate="firing"})', eval_time: 18m, exp_samples: [{value: 1}]}
+      - {expr: 'count(ALERTS{alertname="ShardlineBackupLate"})', eval_time: 25m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="ShardlineNodesNotScraped"})', eval_time: 9m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="ShardlineNodesNotScraped", alertstate="firing"})', eval_time: 20m, exp_samples: [{value: 1}]}
 YAML
