@@ -80,10 +80,12 @@ func TestEachLayerOfAChainGivesTheWholeState(t *testing.T) {
 		}
 		job := func(bag, n int) []byte { return encode(fmt.Sprint("bag", bag), n) }
 		var keys []string
+		var bulk []uint64
 		step := func() {
 			bag, n, action := random.IntN(4), random.IntN(1000), random.IntN(200)
 			k, key := keyOf(1, job(bag, 0)), fmt.Sprint("record ", n)
 			from := replicas[0].shard.Bag(k).Tail - min(replicas[0].shard.Bag(k).Tail, random.Uint64N(200))
+			var number uint64
 			for _, r := range replicas {
 				switch {
 				case action == 0:
@@ -95,15 +97,22 @@ func TestEachLayerOfAChainGivesTheWholeState(t *testing.T) {
 				case action < 30:
 					r.shard.Put(1, key, job(action, n))
 				case action < 33:
-					key = BulkKey(r.shard.AppendBulk(1, job(action, n)))
-				case action < 36 && len(keys) > 0:
-					r.shard.Delete(1, keys[n%len(keys)])
+					number = r.shard.AppendBulk(1, job(action, n))
+				case action == 33 && len(bulk) > 0:
+					r.shard.FreeBulk(1, bulk[0])
+				case action < 36:
+					r.shard.Delete(1, fmt.Sprint("record ", n))
 				default:
 					r.shard.Append(k, 1, job(bag, n))
 				}
 				if random.IntN(100) == 0 {
 					r.checkpoint()
 				}
+			}
+			if action == 33 && len(bulk) > 0 {
+				bulk = bulk[1:]
+			} else if number != 0 {
+				bulk, key = append(bulk, number), BulkKey(number)
 			}
 			keys = append(keys, key)
 		}

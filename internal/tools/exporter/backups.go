@@ -36,7 +36,7 @@ func (d *drain) askBackups(ctx context.Context) (backups admin.Backups, err erro
 		reply, err := d.Space.Call(ctx, wire.Request{Op: wire.OpAdmin, Name: admin.GetBackups})
 		if err == nil {
 			err = json.Unmarshal(reply.Body, &backups)
-			d.waitsForBackups = backups.IsContinuous()
+			d.state.Waits = backups.IsContinuous()
 			return backups, err
 		}
 		// A catalog without a leader takes no backup, which is one more reason to wait.
@@ -65,7 +65,7 @@ func (d *drain) awaitBackup(ctx context.Context) error {
 
 // continuesInRestored reports whether another cluster is a restored one that has every saved take of the drain.
 func (d *drain) continuesInRestored(ctx context.Context) (bool, error) {
-	if d.state.Take == 0 {
+	if d.state.Take == 0 && d.state.Waits { // The latest backup may be from before its first take.
 		if backups, err := d.askBackups(ctx); err != nil || slices.Contains(backups.Origins, d.state.Cluster) {
 			return err == nil, err
 		}

@@ -86,8 +86,6 @@ type drain struct {
 	isReplay bool
 	// refusal is set once this run has put back a take for its text.
 	refusal error
-	// waitsForBackups is set if the cluster's backups were continuous when the drain last asked.
-	waitsForBackups bool
 }
 
 func (d *drain) isParquet() bool { return d.Layout.Format == tabular.Parquet }
@@ -136,7 +134,7 @@ func (d *drain) run(ctx context.Context) error {
 	if _, err := d.askBackups(ctx); err != nil {
 		return err
 	}
-	if d.waitsForBackups {
+	if d.state.Waits {
 		d.roundTakes *= longerRounds
 	}
 	bags := d.bags()
@@ -260,7 +258,7 @@ func (d *drain) round(ctx context.Context, write func(batch []byte) error) error
 			}
 			d.state.Idle = true
 		}
-		if len(takes) == 0 || !d.waitsForBackups && d.to.isSaveDue(saved) {
+		if len(takes) == 0 || !d.state.Waits && d.to.isSaveDue(saved) {
 			if err := save(); err != nil {
 				return err
 			}

@@ -54,6 +54,8 @@ type drainState struct {
 	Tuples      uint64 `json:"tuples"`
 	// Idle is set between rounds, when the file has all that was taken.
 	Idle bool `json:"idle,omitempty"`
+	// Waits is set if the cluster's backups were continuous when the drain last asked.
+	Waits bool `json:"waits,omitempty"`
 	// Converted is set once the Parquet file is whole, and its spool may be deleted.
 	Converted bool `json:"converted,omitempty"`
 }
