@@ -1,0 +1,49 @@
+# Continuous backup
+
+## The problem
+
+Every backup was whole and manual. A review put the loss of a site with 100 GB at the backups' interval plus 18 minutes, and two backups a second apart shared no file.
+After a restore, a drain had to start a new folder, whose rows overlapped with the old one's. [The instant itself](backup.md) is caught as before.
+
+## Logs or blocks
+
+Only the last was built. The others were set aside on reading the code, and have no numbers of their own.
+
+| Option | Verdict |
+|---|---|
+| Ship the logs, and publish cuts | Its cuts could be seconds apart. But a log has every claim, save and drained result, which the review puts at 1 kB a job. A restore must replay up to a day of it with the old release's commands. The nodes must keep their logs while the bucket is down, which is a new way to fill a disk. And it still needs whole bases, so there would be two mechanisms. |
+| Share Pebble's files, or blocks by their hashes | Replicas cut blocks and compact files differently, so each change of leader would send a shard again. Hashing reads all the data each minute. |
+| **Share tuples by their numbers** | Chosen. Partial snapshots already do that for a replica that lags. Any replica can follow any other's layer, the old blocks of a dense bag are not read, and the nodes keep nothing between backups. A whole backup is a chain of one, and so is a backup of any earlier release. |
+
+The price is a checkpoint for each instant, so intervals of a few seconds cost more than logs would.
+
+## What followed from that
+
+| Problem | Answer |
+|---|---|
+| A partial snapshot repeats every record and small bag. | The command cuts those into bundles of about 64 at keys that their hashes pick, and leaves out the bundles that the parent has. They still cross from the node to the command. A change of 1% that is scattered evenly over such keys touches about half of the bundles. |
+| Importing a chain layer by layer would write all the data once for each. | A restore puts the earlier layers' contents into a scratch file, and imports only the last. |
+| Chains grow without end. | A new layer follows an earlier parent once 12 to 19 have one level, and a chain begins anew at twice its live size. No file is rewritten, so pruning only removes. The bounds differ by shard, so that merges do not coincide. |
+| Another history gives the same numbers to other tuples. | The command compares the cluster and its branch. The node compares the checkpoints' landmarks, as replicas do. Either sends the shard whole. A fork that neither shows would give a wrong restore: that takes clones of running machines within one term, or disks that all go back unnoticed and repeat a term's first two entries. A random ID in the cut's own entry would close that. |
+| Two commands share a folder, and a bucket has no locks. | One conditional write commits, and is also the fence for pruning, which touches only folders that were listed before it. No lease is needed, so a killed command can be restarted at once. |
+
+## Drains
+
+Jobs that finished after the last instant run again, so their rows would come twice. Deleting the later parts after a restore fails once a reader has moved them, and
+recognising rows needs a key that results lack. So a drain holds its part until a backup that began after its takes is stored. It learns that from two counters in the catalog, and uses no clock.
+
+It could give up on a late backup. But a site that is failing often stops its backups first, which is just when the promise matters. So it waits, says so, and `backup --stop` ends that.
+
+`models/backup_history.pml` holds with 4.9 million states, and its four broken variants fail. It was written after the code. The protocol lies outside the nodes, so the simulation does not have it.
+The fault check's `backups` now adds to one history, and checks its files, but restores none.
+
+## What the tests found
+
+- A restore turned the column blocks of earlier layers into rows. A block that is wanted whole is now copied as it was stored.
+- A drain with no saved take was first allowed into any cluster that was restored from its own. An older test refused that, since the first cluster may live on with the tuples. Now only a drain that waits for backups may.
+- `TestBuckets/lost_site` once ran out of its two minutes for the last worker, beside two other suites on three cores, with round trips of up to 387 ms between its nodes. Nothing more of the cause is known.
+
+## Not built
+
+- **A restore on all nodes at once.** One node still imports everything, and the others copy from it.
+- Passing over old large values unread. Pebble reads a value with its key, so each backup reads them all.
