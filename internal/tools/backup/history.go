@@ -52,7 +52,9 @@ type index struct {
 
 // List returns a folder's instants, oldest first. There is at least one.
 func List(ctx context.Context, dir string) ([]Instant, error) {
-	if _, err := storage.Stat(ctx, dir); err != nil {
+	if _, err := storage.Stat(ctx, dir); errors.Is(err, fs.ErrNotExist) && storage.InBucket(dir) { // Its folder comes with its first object.
+		return nil, fmt.Errorf("%w, so it is not a backup, or one that never finished", err)
+	} else if err != nil {
 		return nil, err
 	}
 	path := storage.Join(dir, indexName)
