@@ -7,6 +7,8 @@ import pytest
 from rdkit import Chem
 from rdkit.Chem import AllChem
 
+from shardline import where
+
 RESULT = "result", int, float
 POSE = '("pose", ?string, ?string, ?float)'
 SMILES = "CCO", "c1ccccc1Cl", "CC(=O)N[C@@H](C)C(=O)O"
@@ -63,11 +65,25 @@ def test_each_pose_of_a_tuple_gets_its_fields(space, export, tmp_path):
 
 
 @pytest.mark.parametrize(
+    "spoil", [str.strip, "\n{}".format, "{0}$$$$\n\n{0}".format], ids=["cut", "added", "between"]
+)
+def test_blank_lines_before_a_pose_are_put_right(space, export, tmp_path, spoil):
+    pose = pose_of(SMILES[2])
+    space.out("pose", "", text := spoil(pose), -7.0)
+    assert export(POSE, "-o", "hits.sdf").returncode == 0
+    with open(tmp_path / "hits.sdf", "rb") as file:
+        hits = [hit and Chem.MolToMolBlock(hit) for hit in read(file)]
+    assert hits == [pose] * text.count("M  END")
+
+
+@pytest.mark.parametrize(
     ("fields", "flags", "cause"),
     [
         (("a", "CCO"), (), "has a molfile"),
         (("two\n\nparagraphs", pose_of("C")), (), "blank line"),
         (("a", pose_of("C") + "$$$$\ncut short"), (), "M  END"),
+        (("a", "Using seed 7\n" + pose_of("C")), (), "fourth line"),
+        (("a", pose_of("C").split("\n", 3)[3].strip()), (), "fourth line"),
         (("a", pose_of("C")), ("--drain",), "without --drain"),
     ],
 )
@@ -109,3 +125,15 @@ def test_a_cap_says_when_removals_have_left_it_without_the_best(space, export, c
     space.set_bag(*RESULT, keep="all")
     assert space.table(*RESULT, top=2).column(2).to_pylist() == [99, -1]
     assert note in caplog.text
+
+
+@pytest.mark.parametrize(("word", "sign"), [("gt", ">"), ("ge", ">="), ("lt", "<"), ("le", "<=")])
+def test_a_cap_is_silent_about_discards_beyond_the_range(space, export, caplog, word, sign):
+    lowest, is_missing = "<" in sign, "=" in sign
+    scores = [float(-n if lowest else n) for n in range(10)]
+    space.set_bag(*RESULT, keep=5, lowest=lowest)
+    space.out_many([("result", 0, score) for score in scores])
+    assert len(space.top("result", int, where(float, **{word: scores[4]}), lowest=lowest)) == 5
+    assert ("surely" in caplog.text) == is_missing
+    done = export(f'("result", ?int, ?float{sign}{scores[4]})', "--top=10", f"--lowest={lowest}")
+    assert (done.returncode, "surely" in done.stderr) == (0, is_missing)

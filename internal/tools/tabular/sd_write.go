@@ -3,6 +3,7 @@ package tabular
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -11,6 +12,9 @@ import (
 )
 
 const tableEnd = "\nM  END"
+
+// A molfile's fourth line starts with two counts of three columns. Old programs leave out the version at its end.
+var countsLine, versionedCounts = regexp.MustCompile(`^[ \d]{2}\d[ \d]{2}\d`), regexp.MustCompile(`^[ \d]+V[23]000\s*$`)
 
 // IsMolfile reports whether a text has a molecule with its atoms, as an SD file needs.
 func IsMolfile(text []byte) bool { return bytes.Contains(text, []byte(tableEnd)) }
@@ -53,7 +57,11 @@ func (l Layout) AppendMolecules(dst, text []byte, fields []tuple.Field, molecule
 			continue
 		}
 		if table, _, hasTable := bytes.Cut(record, []byte(tableEnd)); hasTable {
-			dst = append(append(dst, table...), tableEnd+"\n"...)
+			whole := withWholeHeader(table)
+			if whole == nil {
+				return nil, fmt.Errorf("field %d has a molecule whose fourth line does not count its atoms, and which starts with %.60q", molecule, record)
+			}
+			dst = append(append(dst, whole...), tableEnd+"\n"...)
 			for _, item := range appendItems(nil, record) {
 				if item.name != "" && !slices.Contains(names, item.name) {
 					dst = fmt.Appendf(dst, ">  <%s>\n%s\n\n", item.name, item.value)
@@ -66,6 +74,23 @@ func (l Layout) AppendMolecules(dst, text []byte, fields []tuple.Field, molecule
 		record = record[:0]
 	}
 	return dst, nil
+}
+
+// withWholeHeader returns a molfile with exactly three lines before its counts, or nil. Readers skip any other molecule.
+// A title is often blank, so trimming a text removes it, and joining texts may add blank lines.
+func withWholeHeader(table []byte) []byte {
+	const headerLines = 3
+	lines := bytes.SplitAfter(table, []byte("\n"))
+	if len(lines) > headerLines && countsLine.Match(lines[headerLines]) {
+		return table
+	}
+	switch at := slices.IndexFunc(lines, versionedCounts.Match); {
+	case at > headerLines && len(bytes.TrimSpace(slices.Concat(lines[:at-headerLines]...))) == 0:
+		return slices.Concat(lines[at-headerLines:]...)
+	case 0 < at && at < headerLines:
+		return slices.Concat(bytes.Repeat([]byte("\n"), headerLines-at), table)
+	}
+	return nil
 }
 
 // fitsItem reports whether readers would take all of a value, and no part of it for the file's own structure.
