@@ -232,6 +232,40 @@ def test_a_library_may_import_a_module_whose_top_calls_nothing(run, tmp_path, li
     run(SCORES_BOTH_WAYS % "text is None")
 
 
+# Each has the module's text, and the statements that import it and leave it with a weight of 3.
+CHANGES = {
+    "environment": (
+        "import os\nWEIGHT = 3 if 'LATE' not in os.environ else 1",
+        "import lab, os; os.environ['LATE'] = '1'",
+    ),
+    "edit": ("WEIGHT = 3", "import lab; print('WEIGHT = 10', file=open(lab.__file__, 'w'))"),
+    "assignment": ("WEIGHT = 1", "import lab; lab.WEIGHT = 3"),
+}
+
+
+@pytest.mark.parametrize("library", LIBRARIES)
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_library_never_gets_another_value_of_your_module(run, tmp_path, library, change):
+    lab, statements = CHANGES[change]
+    install_library(tmp_path, LIBRARIES[library], lab)
+    script = SCORES_BOTH_WAYS.replace("import lab, library", f"{statements}; import library")
+    is_copied = (library, change) == ("module", "assignment")
+    run(script % ("text is None" if is_copied else """ "your module 'lab'" in text"""))
+
+
+def test_a_library_never_gets_a_table_that_the_program_has_filled_as_it_was(run, tmp_path):
+    install_library(tmp_path, "from lab import TERMS\ndef score(): return sum(TERMS)", "TERMS = []")
+    script = SCORES_BOTH_WAYS.replace("lab, library", "lab, library; lab.TERMS.append(3)")
+    run(script % """ "your module 'lab'" in text""")
+
+
+def test_a_module_that_a_library_imports_may_have_filled_its_cache(run, tmp_path):
+    lab = "known = None\ndef weight():\n    global known\n    known = known or 3\n    return known"
+    install_library(tmp_path, "import lab\ndef score(): return lab.weight()", lab)
+    script = SCORES_BOTH_WAYS.replace("lab, library", "lab, library; score = library.score()")
+    run(script % "text is None")
+
+
 @pytest.mark.parametrize("requires", ["My.Lab>=1", "another"])
 def test_only_a_declared_dependency_that_is_being_edited_is_a_library(run, tmp_path, requires):
     install_library(tmp_path, LIBRARIES["module"], "WEIGHT = int('3')")

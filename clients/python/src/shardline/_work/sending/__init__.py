@@ -18,6 +18,6 @@ the constants get the program's values, and the others are compared with the pro
 | `caches` | both | Reads the entries of cached functions. |
 | `settings` | both | Carries the known settings of libraries. |
 | `importer` | a child | Makes the program's modules, which start empty. |
-| `reruns` | a child | Says which of them may run again for a library. |
+| `reruns` | both | Says which of them may run again for a library, and checks the result. |
 | `receiver` | a child | Opens parcels, and compares the variables of libraries. |
 """

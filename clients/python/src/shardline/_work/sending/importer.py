@@ -38,16 +38,25 @@ class _Refuser(SourceFileLoader):
         refusals.refuse(self._refusal)
 
 
-def _refusal(name: str, folders: Sequence[str] | None) -> str:
+class _Checker(SourceFileLoader):
+    def exec_module(self, module: ModuleType) -> None:
+        super().exec_module(module)
+        if not reruns.agrees(self.name, self.path, vars(module)):
+            refusals.refuse(
+                f"a library imports your module {self.name!r}, so each child runs it again, and "
+                "gets another text or other values than the program has; write the values into "
+                "its file, and start the program again"
+            )
+
+
+def _refusal(name: str, path: str | None) -> str:
     """Return "" if this process may run a module that the program has run."""
     if name not in dependencies and not _is_in_import_statement():
         return (
             f"only a pickle or a text names the module {name!r}, so it has not been copied; import "
             "it and name its classes or functions in the function, or in setup="
         )
-    specs = (each.find_spec(name, folders) for each in sys.meta_path if each is not _Finder)
-    spec = next(filter(None, specs), None)
-    if not spec or not spec.origin or reruns.is_allowed(name, spec.origin):
+    if not path or reruns.is_allowed(name, path):
         return ""
     return (
         f"a library imports your module {name!r}, so each child would repeat the calls at its top; "
@@ -72,9 +81,16 @@ class _Finder:
         if name in received:
             path = received[name].path
             return spec_from_file_location(name, path, loader=_Loader(name, path))
-        if (name in loaded or name in dependencies) and (refusal := _refusal(name, folders)):
+        if name not in loaded and name not in dependencies:
+            return None
+        specs = (each.find_spec(name, folders) for each in sys.meta_path if each is not _Finder)
+        spec = next(filter(None, specs), None)
+        origin = spec.origin if spec else None
+        if refusal := _refusal(name, origin):
             return ModuleSpec(name, _Refuser(name, refusal))
-        return None
+        if spec and origin and name in reruns.samples and not reruns.is_library(name, origin):
+            spec.loader = _Checker(name, origin)
+        return spec
 
 
 def begin() -> None:

@@ -27,7 +27,7 @@ from cloudpickle.cloudpickle import _decompose_typevar, _dynamic_class_reduce, _
 
 from ..._transport.lifecycle import Client
 from ...errors import Invalid
-from . import objects, program, receiver
+from . import objects, program, receiver, reruns
 from .caches import entries_of
 from .digests import (
     MISSING,
@@ -115,6 +115,7 @@ class Parcel:
             {name: _compressed(source, token) for name, source in sources.items()},
             [] if self.options.are_arguments else list(reach.program.own),
             [] if self.options.are_arguments else reach.program.dependencies,
+            {} if self.options.are_arguments else reruns.take_samples(reach.program),
             list(reach.imports),
             reach.program.plugins if self.options.uses_libraries else [],
             {k: (v, type(value_at(k)) is FunctionType) for k, v in reach.left_out.items()},

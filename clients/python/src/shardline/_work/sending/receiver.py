@@ -20,7 +20,7 @@ from ..._transport.lifecycle import Client
 from .. import refusals
 from ..imports import after_import
 from ..job import NeedsNewChild, WorkJob
-from . import objects, program, settings
+from . import objects, program, reruns, settings
 from .digests import MISSING, Digester, Place, value_at
 from .program import MAIN, Source
 from .reach import digest_of, name_of
@@ -49,6 +49,7 @@ class Manifest(NamedTuple):
     """The program's modules that it has run."""
     dependencies: list[str]
     """Those that it has run too, and that count as libraries because one imports them."""
+    samples: dict[str, reruns.Sample]
     imports: list[str]
     plugins: list[str]
     """A worker may lack these."""
@@ -82,6 +83,7 @@ class Arrival:
                 program.received[name] = source
         program.loaded.update(manifest.loaded)
         program.dependencies.update(manifest.dependencies)
+        reruns.samples.update(manifest.samples)
         for name in manifest.imports:
             if name not in sys.modules:
                 import_module(name)
