@@ -1,7 +1,9 @@
 package server_test
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -77,6 +79,52 @@ func TestEveryRequestRunsOnceWhileTokensRotate(t *testing.T) {
 	f.mustRun("token", "revoke", "c")
 	f.eventually(func() bool { _, err = client.Count(f.ctx, shardline.Pattern{"last"}); return err != nil })
 	require.ErrorIs(t, err, shardline.ErrUnauthorized)
+}
+
+// deafConn loses all that it reads while isDeaf is set, until it ends.
+type deafConn struct {
+	net.Conn
+	isDeaf *atomic.Bool
+}
+
+func (c deafConn) Read(p []byte) (int, error) {
+	for {
+		if n, err := c.Conn.Read(p); !c.isDeaf.Load() {
+			return n, err
+		} else if err != nil {
+			return 0, err
+		}
+	}
+}
+
+func TestRequestsWhoseRepliesWereLostRunOnceUnderTheNextToken(t *testing.T) {
+	t.Parallel()
+	f := startSecure(t, 1)
+	path, operator := f.copyOfWorkerFile(), f.connect()
+	var isDeaf atomic.Bool
+	client, err := shardline.Connect(f.ctx, f.Addrs(), shardline.WithCredentials(path),
+		shardline.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+			return deafConn{conn, &isDeaf}, err
+		}))
+	require.NoError(t, err)
+	defer func() { require.NoError(t, client.Close()) }()
+	require.NoError(t, client.OutMany(f.ctx, []shardline.Tuple{{"taken", 1}, {"taken", 2}}))
+	waiting := func(name string) int64 { return int64(f.count(operator, name, shardline.Int).Waiting) }
+
+	isDeaf.Store(true)
+	var calls sync.WaitGroup
+	calls.Go(func() { assert.NoError(t, client.Out(f.ctx, shardline.Tuple{"written", 1})) })
+	calls.Go(func() {
+		got, err := client.In(f.ctx, shardline.Pattern{"taken", shardline.Int})
+		assert.NoError(t, err)
+		assert.Equal(t, shardline.Tuple{"taken", int64(1)}, got)
+	})
+	f.eventually(func() bool { return waiting("written") == 1 && waiting("taken") == 1 })
+	f.rotate(path, "worker", "next")
+	isDeaf.Store(false)
+	calls.Wait()
+	require.Equal(t, []int64{1, 1}, []int64{waiting("written"), waiting("taken")})
 }
 
 func TestAWorkerKeepsItsJobsWhileTokensRotate(t *testing.T) {

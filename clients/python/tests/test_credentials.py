@@ -15,7 +15,7 @@ from importlib import import_module
 import pytest
 
 import shardline
-from shardline._transport import dial
+from shardline._transport import dial, engine
 from support import eventually
 
 
@@ -151,6 +151,32 @@ def test_every_request_runs_once_while_tokens_rotate(rotating):
             is_over = True
             space.out("last")
         assert [each.result() for each in (blocked, *loops)] == [("last",), *[None] * 8]
+
+
+def test_requests_whose_replies_were_lost_run_once_under_the_next_token(
+    rotating, secured, monkeypatch
+):
+    address, file, rotate = rotating
+    operator = shardline.connect(address, credentials=secured[1] / "admin.json")
+    answered, streams = engine.Engine._answered, []
+
+    def lose_on_the_first_connection(self, call, reply):
+        if self.stream not in streams:
+            answered(self, call, reply)
+
+    def waiting():
+        return [operator.count(name, int).waiting for name in ("written", "taken")]
+
+    with operator, shardline.connect(address, credentials=file) as space:
+        space.out_many([("taken", 1), ("taken", 2)])
+        streams.append(space._client.link()._engine.stream)
+        monkeypatch.setattr(engine.Engine, "_answered", lose_on_the_first_connection)
+        with ThreadPoolExecutor() as pool:
+            calls = pool.submit(space.out, "written", 1), pool.submit(space.take, "taken", int)
+            eventually(lambda: waiting() == [1, 1])
+            rotate()
+            assert [each.result() for each in calls] == [None, ("taken", 1)]
+        assert waiting() == [1, 1]
 
 
 def test_a_worker_and_its_children_outlive_their_token(rotating):
