@@ -110,7 +110,7 @@ func TestRequestsWhoseRepliesWereLostRunOnceUnderTheNextToken(t *testing.T) {
 	require.NoError(t, err)
 	defer func() { require.NoError(t, client.Close()) }()
 	require.NoError(t, client.OutMany(f.ctx, []shardline.Tuple{{"taken", 1}, {"taken", 2}}))
-	waiting := func(name string) int64 { return int64(f.count(operator, name, shardline.Int).Waiting) }
+	waiting := func(name string) int64 { return f.count(operator, name, shardline.Int).Waiting }
 
 	isDeaf.Store(true)
 	var calls sync.WaitGroup

@@ -108,9 +108,12 @@ func (l *loop) ownFailure() error {
 	return l.err
 }
 
-// headAndTail returns a text's first line and its last, which is where a traceback has its cause.
+// headAndTail returns a text's first line and its last, which is where a traceback has its cause. Python may underline that.
 func headAndTail(text string) string {
 	lines := strings.Split(strings.TrimSpace(text), "\n")
+	if last := len(lines) - 1; last > 0 && strings.Trim(lines[last], " ^~") == "" {
+		lines = lines[:last]
+	}
 	if len(lines) == 1 {
 		return lines[0]
 	}
