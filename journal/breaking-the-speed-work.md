@@ -23,9 +23,9 @@ Bug 2720 leaves limits, which real libraries share (531). A list or table is com
 | Leaving early | 42 `work` commands and 4 Python workers, with jobs that save and jobs that do not. Calm, and under faults with three workers killed and three frozen as the first left. | 19 and 34 left. Every job had one result, and resumed from its own state. |
 | Small saves | 500 jobs, and 3,000 as far as the drain, with states of 0 to 70 kB and an 8 MiB log. Faults, moves to a priority and a space, a rebuild, a drain, a kill of all nodes, a backup and a restore. | 23,000 claims each had the last confirmed state, and the space emptied to 0 bytes. |
 | Tokens | 29 rotations under faults, with takes, open takes, sums, claims and a watch in Python, takes in Go, and `work` with saves. Then with one, two and three nodes of 0.5. | Every request ran once. Clients find a node of 0.6 if there is one, and otherwise end with the cause. |
-| Indexes | 1,750 random `top`s, ranges, look-ups, takes, swaps, releases, requeues, moves and cancels against a model, on two bags of 60,000 to 120,000. Faults, 128 MiB of memory, and folders of 0.5. | No answer differed. |
+| Indexes | 1,800 random `top`s, ranges, look-ups, takes, swaps, releases, requeues, moves and cancels against a model, on two bags of 60,000 to 120,000. Faults, 128 MiB of memory, and folders of 0.5. | No answer differed. |
 | A cap's warning | Narrow and wide, through a restart, a change of width and a lifted cap. | Every inexact answer had it. |
-| SD files | 23 texts, each as a field and as a value: V3000, CRLF, several poses, items that start with `>`, Latin-1, PDB and a cut file. | Read back by RDKit or refused, but for 2721. A compressed value is refused. |
+| SD files | 23 texts, each as a field and as a value: V3000, CRLF, several poses, items that start with `>`, Latin-1, PDB and a cut file. | Read back by RDKit or refused, but for 2721. Latin-1 passes through unchanged, and a compressed value is refused. |
 
 One script logged its start 2.9 s after a pause, with a parameter 2.8 s old, as its worker thawed. The freeze probably fell between the loop's check and the script's first line. Go's handlers, which have no such gap, showed no stale parameter in 80 freezes. Three of them did start after a pause and a freeze of 2.1 s, probably from a reply that was already in the socket. The manual allows that.
 
