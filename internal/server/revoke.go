@@ -71,6 +71,12 @@ func explainRevocation(r *wire.Reply) *wire.Reply {
 	return &explained
 }
 
+// leavesToItsRepeat reports whether r only says that revoke has cut a setting short. That stays unanswered, as if its reply
+// were lost, so a client with a new token repeats it. The HTTP API stays with its node, and needs the answer.
+func (c *client) leavesToItsRepeat(to *wire.Request, r *wire.Reply) bool {
+	return r.Code == string(errcode.OutcomeUnknown) && (to.Op == wire.OpAdmin || to.Op == wire.OpSetBag) && !c.conn.inProcess
+}
+
 // hangUpOnRevoked closes the connections that have had their answers, or their time.
 func (cs *clients) hangUpOnRevoked() {
 	cs.revoked = slices.DeleteFunc(cs.revoked, func(c *client) bool {

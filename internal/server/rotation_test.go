@@ -145,3 +145,33 @@ func TestAWorkerKeepsItsJobsWhileTokensRotate(t *testing.T) {
 	require.Equal(t, "1\n2\n", starts())
 	require.Equal(t, "2", f.mustRun("count", `("result", ?int)`))
 }
+
+func TestSettingsGoOnWhileTokensRotate(t *testing.T) {
+	t.Parallel()
+	f := startSecure(t, 3)
+	path := f.copyOfWorkerFile()
+	client, err := shardline.Connect(f.ctx, f.Addrs(), shardline.WithCredentials(path))
+	require.NoError(t, err)
+	defer func() { require.NoError(t, client.Close()) }()
+
+	var paused atomic.Int64
+	var isOver atomic.Bool
+	var loop sync.WaitGroup
+	defer loop.Wait()
+	defer isOver.Store(true)
+	loop.Go(func() {
+		for ; !isOver.Load(); paused.Add(1) {
+			_, pauseErr := client.Pause(f.ctx, shardline.Pattern{"job", shardline.Int})
+			_, err := client.Unpause(f.ctx, shardline.Pattern{"job", shardline.Int})
+			if !assert.NoError(t, pauseErr) || !assert.NoError(t, err) {
+				return
+			}
+		}
+	})
+	names := []string{"worker", "a", "b", "c", "d", "e", "f", "g", "h"}
+	for i, name := range names[1:] {
+		f.rotate(path, names[i], name)
+		before := paused.Load()
+		f.eventually(func() bool { return paused.Load() > before+2 || t.Failed() })
+	}
+}
