@@ -159,6 +159,12 @@ func TestSettingsGoOnWhileTokensRotate(t *testing.T) {
 	var loop sync.WaitGroup
 	defer loop.Wait()
 	defer isOver.Store(true)
+	// Its refusal tells the client of the rotation.
+	loop.Go(func() {
+		_, err := client.In(f.ctx, shardline.Pattern{"last"})
+		assert.NoError(t, err)
+	})
+	defer func() { assert.NoError(t, client.Out(f.ctx, shardline.Tuple{"last"})) }()
 	loop.Go(func() {
 		for ; !isOver.Load(); paused.Add(1) {
 			_, pauseErr := client.Pause(f.ctx, shardline.Pattern{"job", shardline.Int})

@@ -104,6 +104,17 @@ def test_a_request_is_repeated_unchanged_with_its_last_attempt(script):
     assert script.sent() == [committed]
 
 
+def test_a_request_that_a_revocation_has_cancelled_unheard_is_made_again(script):
+    call = script.take()
+    first = script.sent_one()
+    script.reconnect()
+    script.reply(script.sent_one(), code="timeout")
+    again = script.sent_one()
+    assert (again["slot"], again["seq"]) != (first["slot"], first["seq"])
+    script.reply(again, tuples=JOB, count=1)
+    assert call.collect() == ("job", 1)
+
+
 def test_offers_are_ignored_after_a_cancel(script):
     call = script.take(timeout=0.1)
     request = script.sent_one()

@@ -49,8 +49,8 @@ func (s *Session) connect(ctx context.Context) (*connection, error) {
 		nodes, first := len(s.addrs), s.stop == nil && s.config.cluster == 0 // a given cluster has been reached before
 		s.mu.Unlock()
 		var refusal error
-		refusals, tokenRefused := 0, false
-		for i := 0; i < nodes && ctx.Err() == nil; i++ {
+		refusals, tokenRefused, hasNewToken := 0, false, false
+		for i := 0; i < nodes && !hasNewToken && ctx.Err() == nil; i++ {
 			conn, err := s.tryNext(ctx, handshake, mayRedirect)
 			if errors.Is(err, errRedirected) {
 				mayRedirect = false
@@ -64,6 +64,8 @@ func (s *Session) connect(ctx context.Context) (*connection, error) {
 				refusal = err
 				refusals++
 				tokenRefused = tokenRefused || errors.Is(err, &errcode.Error{Code: errcode.Unauthorized}) && !errors.Is(err, errUntrusted)
+				// This cannot wait for the round's end, since a node that is cut off would still take the old token.
+				hasNewToken = tokenRefused && s.rereadToken()
 			case errors.Is(err, context.DeadlineExceeded):
 				handshake = min(2*handshake+rand.N(handshake), maxHandshake)
 				if !hasScouted && nodes > 2 {
@@ -75,7 +77,7 @@ func (s *Session) connect(ctx context.Context) (*connection, error) {
 				last = err
 			}
 		}
-		if tokenRefused && s.rereadToken() {
+		if hasNewToken {
 			continue
 		}
 		if refusals == nodes || tokenRefused {

@@ -52,7 +52,7 @@ func (s *Session) outlivesItsToken(c *call, reply *wire.Reply) bool {
 	case code == errcode.Unauthorized && s.newToken != "" && s.newToken != s.conn.token:
 		c.wasRevoked = true
 		return true
-	case code == errcode.Timeout && c.wasRevoked && !c.request.Cancel && c.cause == nil && !c.orphan:
+	case code == errcode.Timeout && s.mayHaveMetRevocation(c) && !c.request.Cancel && c.cause == nil && !c.orphan:
 		// The revocation has cancelled it for good, and a new request takes its place.
 		c.seq++
 		c.request.Seq, c.request.Attempt, c.sent, c.wasRevoked = c.seq, nil, false, false
@@ -60,4 +60,9 @@ func (s *Session) outlivesItsToken(c *call, reply *wire.Reply) bool {
 		return true
 	}
 	return false
+}
+
+// mayHaveMetRevocation reports whether a revocation may have cancelled c. The reply that says so can be lost with its connection.
+func (s *Session) mayHaveMetRevocation(c *call) bool {
+	return c.wasRevoked || s.config.tokenFile != "" && c.sentOn != s.conn
 }

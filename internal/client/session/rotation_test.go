@@ -25,3 +25,13 @@ func TestANewTokenIsUsedOnlyWithTheSameAuthorityAndIdentity(t *testing.T) {
 	// A node of release 0.5 ignores the first token.
 	requireCode(t, errcode.Unauthorized, s.adopt(&connection{token: "new"}, &wire.Welcome{Client: 8}, false, nil))
 }
+
+func TestARequestThatARevocationHasCancelledUnheardIsMadeAgain(t *testing.T) {
+	timeout := &wire.Reply{Code: string(errcode.Timeout)}
+	s := &Session{config: Config{tokenFile: "worker.json"}}
+	require.False(t, s.outlivesItsToken(&call{}, timeout))
+	require.False(t, s.outlivesItsToken(&call{sentOn: &connection{}, request: wire.Request{Cancel: true}}, timeout))
+	c := &call{sentOn: &connection{}, sent: true, seq: 1}
+	require.True(t, s.outlivesItsToken(c, timeout))
+	require.EqualValues(t, 2, c.request.Seq)
+}

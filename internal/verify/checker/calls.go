@@ -140,7 +140,8 @@ type Req struct {
 	Mark                 Mark
 	Keep, Size           int
 	Ref                  string
-	Job                  Tup // the claimed tuple, for the record only
+	Version              string // a worker's tag, or the one that a bag requires
+	Job                  Tup    // the claimed tuple, for the record only
 }
 
 type Resp struct {
@@ -155,6 +156,7 @@ type Resp struct {
 	Refs      []string
 	Mark      Mark
 	Bill      *Bill
+	Note      string // a warning that came with the answer
 }
 
 // Job is what is said of a claimed or parked tuple. A read that was not made is the empty tuple.
@@ -281,7 +283,7 @@ func viaLibrary(ctx context.Context, client *sl.Client, q Req) Resp {
 	case "claim":
 		var claims []*sl.Claim
 		claims, err = c.ClaimMany(ctx, p, max(q.Max, 1), id, sl.WithLease(q.Lease), sl.WithTries(q.Tries), sl.Detached(),
-			sl.WithMaxAge(q.MaxAge), sl.WithReads(patterns(q.Reads)...))
+			sl.WithMaxAge(q.MaxAge), sl.WithTag(q.Version), sl.WithReads(patterns(q.Reads)...))
 		for _, k := range claims {
 			many, a.Claims, a.Jobs = append(many, k.Tuple), append(a.Claims, k.ID()), append(a.Jobs, jobIn(k))
 		}
@@ -407,7 +409,7 @@ func (q Req) body() map[string]any {
 	for k, v := range map[string]any{"id": q.ID, "claim": q.Claim, "claims": q.Claims, "pattern": q.Pat, "tuples": q.Tuples, "updates": q.Upd,
 		"max": q.Max, "tries": q.Tries, "lease_ms": q.Lease.Milliseconds(), "max_age_ms": q.MaxAge.Milliseconds(), "delay_ms": q.Delay.Milliseconds(),
 		"priority": q.Priority, "to_space": q.To, "cursor": q.Cursor, "field": q.Field, "lowest": q.Lowest, "reads": q.Reads, "after": q.After,
-		"then": q.Then, "allow_parked": q.AllowParked, "afresh": q.Afresh} {
+		"then": q.Then, "allow_parked": q.AllowParked, "afresh": q.Afresh, "tag": q.Version} {
 		if !reflect.ValueOf(v).IsZero() {
 			body[k] = v
 		}
@@ -467,7 +469,7 @@ func parseReply(text []byte) (a Resp) {
 		Parked                    any
 		Waiting, Claimed, Delayed int64
 		Moved, Removed, Requeued  int
-		Cursor                    string
+		Cursor, Note              string
 	}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.UseNumber()
@@ -475,7 +477,7 @@ func parseReply(text []byte) (a Resp) {
 		return Resp{Code: "other", Msg: string(text)}
 	}
 	a = Resp{Code: reply.Error.Code, Msg: reply.Error.Message, Changed: reply.Changed || reply.Parked == true,
-		N: reply.Moved + reply.Removed + reply.Requeued, Cursor: reply.Cursor}
+		N: reply.Moved + reply.Removed + reply.Requeued, Cursor: reply.Cursor, Note: reply.Note}
 	if parked, is := reply.Parked.(json.Number); is {
 		a.Counts = sl.Counts{Waiting: reply.Waiting, Claimed: reply.Claimed, Delayed: reply.Delayed}
 		a.Counts.Parked, _ = parked.Int64()

@@ -43,6 +43,8 @@ func viaLibraryToo(ctx context.Context, c *sl.Client, claim *sl.Claim, q Req, a 
 		_, err = c.Unpause(ctx, p)
 	case "cap":
 		_, err = c.SetBag(ctx, p, sl.BagSettings{Keep: q.Keep, Field: q.Field, Lowest: q.Lowest, Confirm: q.Keep != sl.KeepAll})
+	case "require":
+		_, err = c.SetBag(ctx, p, sl.BagSettings{RequireTag: &q.Version})
 	case "quota":
 		_, err = c.SetSpace(ctx, q.Space, sl.SpaceSettings{MaxBytes: new(int64(q.Size))})
 	case "usage":
@@ -80,6 +82,18 @@ func viaLibraryToo(ctx context.Context, c *sl.Client, claim *sl.Claim, q Req, a 
 		panic(q.Op)
 	}
 	return many, err
+}
+
+// setting records a setting, which needs every shard and the catalog, and so is owed no answer. One that fails is
+// a violation, and is repeated so that the rest of the record can still be judged.
+func (w *Work) setting(q Req) {
+	e := &Ev{Q: q, T0: now()}
+	for e.A = w.send(w.ctx, w.roamer(), q); !e.ok() && w.ctx.Err() == nil; e.A = w.send(w.ctx, w.roamer(), q) {
+		w.violate("no-failed-request", "%v", e)
+		time.Sleep(time.Second)
+	}
+	e.T1 = now()
+	w.log(e)
 }
 
 // shell is the caller that runs the command line.

@@ -39,11 +39,13 @@ func init() {
 			wipe(n.mirror())
 		}
 		four := without(f.all, f.few[0])
-		before := mentionsOfDamage(four...)
+		harmed := f.harmed(four)
+		before := mentionsOfDamage(harmed...)
 		f.launch(four...)
 		time.Sleep(vouchingWait)
 		// Bad bits of an earlier fault can stay in a log for some seconds after their repair. Four do not suffice if one is damaged.
-		if mentionsOfDamage(four...) > before {
+		// A node that the checker has not harmed has no such excuse.
+		if mentionsOfDamage(harmed...) > before {
 			say("one of the four has found damage, so no answer is owed until the fifth returns")
 		} else {
 			f.hold()

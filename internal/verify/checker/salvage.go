@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -19,6 +20,11 @@ func mentionsOfDamage(nodes ...*Node) (count int) {
 		count += bytes.Count(text, []byte("damage"))
 	}
 	return count
+}
+
+// harmed picks the nodes whose files the checker has damaged.
+func (r *Run) harmed(nodes []*Node) []*Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { _, is := r.damaged.Load(n); return !is })
 }
 
 // watchSalvage follows a damaged node until the load ends. The node finds its bad bits at any later time, and then restarts.

@@ -408,8 +408,10 @@ class Engine:
             # The node will hang up. The next connection repeats the request, and learns its fate.
             call.was_revoked = True
             return
-        if code == "timeout" and call.was_revoked and not (call.given_up or "cancel" in request):
-            call.was_revoked = False
+        # The reply that tells of a revocation can be lost with its connection.
+        may_be_revoked = call.was_revoked or call.resent
+        if code == "timeout" and may_be_revoked and not (call.given_up or "cancel" in request):
+            call.was_revoked = call.resent = False
             self._start_anew(call)
             return
         if request["op"] == wire.UNDO and code == "overloaded":
