@@ -130,7 +130,15 @@ def test_offers_are_ignored_after_a_cancel(script):
 def test_a_setting_names_a_fresh_version_and_is_cancelled_if_given_up(times_out):
     for steps in (
         bags.choose(
-            "default", PATTERN, width=None, keep=10, field=1, lowest=False, confirm=True, timeout=1
+            "default",
+            PATTERN,
+            width=None,
+            keep=10,
+            field=1,
+            lowest=False,
+            confirm=True,
+            require_tag=None,
+            timeout=1,
         ),
         spaces.change_pause("pause", "default", PATTERN, 1),
         spaces.change_pause("unpause", "default", PATTERN, 1),

@@ -107,9 +107,16 @@ func (w *Work) keepStock(working context.Context, who, version string, slots int
 		known chan struct{}
 	}
 	var unsettled sync.Map
+	idleSince := make([]T, slots)
 	err := client.Space(w.space).Work(working, stockedJobs.pattern(), func(ctx context.Context, job sl.Tuple) (sl.Effects, error) {
 		at, mark := now(), Mark{Job: job.Int(1), Run: w.serial.Add(1)}
-		w.log(&Ev{Who: who, T0: at, T1: at, Q: Req{Op: "start", Version: version, Mark: mark}, A: Resp{N: int(sl.ClaimOf(ctx).Reads[0].Int(1))}})
+		// A fault can hold up the claim or the reads of a job that has its slot already. Its event then begins when that slot fell idle.
+		from := at
+		if idle := (&Ev{T0: idleSince[sl.SlotOf(ctx)], T1: at}); w.clock.inFault(idle) {
+			from = idle.T0
+		}
+		defer func() { idleSince[sl.SlotOf(ctx)] = now() }()
+		w.log(&Ev{Who: who, T0: from, T1: at, Q: Req{Op: "start", Version: version, Mark: mark}, A: Resp{N: int(sl.ClaimOf(ctx).Reads[0].Int(1))}})
 		if !isEnding.Load() {
 			time.Sleep(pick([]T{1, 2, 2, 3, 6})*time.Second + rand.N(time.Second))
 		}
@@ -135,7 +142,7 @@ func firstStarts(record []*Ev) map[int64]T {
 	starts := map[int64]T{}
 	for _, e := range record {
 		if _, has := starts[e.Q.Mark.Job]; e.Q.Op == "start" && !has {
-			starts[e.Q.Mark.Job] = e.T0
+			starts[e.Q.Mark.Job] = e.T1
 		}
 	}
 	return starts
@@ -187,11 +194,11 @@ func checkStocks(record []*Ev) (v verdict) {
 		if e.Q.Op != "start" {
 			continue
 		}
-		if at, was := replaced[e.A.N]; was && e.T0 > at+readsLast {
-			v.add("fresh-reads", "the parameter was replaced %v earlier: %v", e.T0-at, e)
+		if at, was := replaced[e.A.N]; was && e.T1 > at+readsLast {
+			v.add("fresh-reads", "the parameter was replaced %v earlier: %v", e.T1-at, e)
 		}
 		for i := 1; i < len(steps); i += 2 { // Each setting is followed by the one that ends it.
-			if s := steps[i-1]; s.Q.Version != e.Q.Version && e.T0 > s.T1+recallLasts && e.T0 < steps[i].T0 {
+			if s := steps[i-1]; s.Q.Version != e.Q.Version && e.T0 > s.T1+recallLasts && e.T1 < steps[i].T0 {
 				v.add("recalled", "%v began %v after %v", e, e.T0-s.T1, s)
 			}
 		}
