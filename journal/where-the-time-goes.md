@@ -172,6 +172,16 @@ The large saves were repeated with 0c1288b0, which stores them once and sends a 
 
 So the sustained mark is met in one run, and the wave's is still missed. The second wave had other machines, of which two servers were 43 and 61% stolen, and only two load computers.
 
+## The second table
+
+### The questions
+
+Renewals, workers that leave early, cheaper saves and shared surveys have come since. On 32 cores the fleet and its servers take each other's processors and disk, so three questions need separate machines again.
+
+1. Does the end still cost a million slots over 100 s each, and where does the time go now? That takes the table's eleven machines.
+2. Do the simulations lose under 5% at their full size, and do the bundles end? Each takes twenty minutes, on nine and eleven machines as before.
+3. What do a million saves of 1 KB a minute cost six servers? That reuses the table's machines.
+
 ## What stands in the way
 
 - Idle machines stay for the last few jobs, and a copy on a sick machine is replaced late. That is over 90% of the docking's loss.
