@@ -24,7 +24,10 @@ const (
 // KeepAll, as the Keep of BagSettings, has a bag keep all its tuples again.
 const KeepAll = admin.KeepAll
 
-// BagSettings are what the owner of a bag may choose. SetBag leaves a zero Width, Keep or RequireTag as it is.
+// NoRate, as the Rate of BagSettings, lets a bag's jobs start at any rate again.
+const NoRate = admin.NoRate
+
+// BagSettings are what the owner of a bag may choose. SetBag leaves a zero Width, Keep, Rate or RequireTag as it is.
 type BagSettings struct {
 	Width Width `json:"width,omitempty"`
 	// Keep has the bag keep only this many tuples on each of its shards: those whose Field is highest, or else Lowest.
@@ -34,6 +37,8 @@ type BagSettings struct {
 	Lowest bool `json:"lowest,omitempty"`
 	// RequireTag gives the bag's jobs only to claims [WithTag] of this, or to any if it is empty. Others get [ErrWrongTag].
 	RequireTag *string `json:"require_tag,omitempty"`
+	// Rate is how many of the bag's jobs may start in a second, in the whole cluster. Further claims wait.
+	Rate float64 `json:"rate,omitempty"`
 	// Confirm lets Keep delete tuples that are stored already. Without it, SetBag refuses a bag that has too many.
 	Confirm bool `json:"confirm,omitempty"`
 }
@@ -51,6 +56,9 @@ type BagInfo struct {
 // SetBag changes the settings of the bag that p names: a value first, and a type for each other field. The bag need
 // not have tuples yet. It needs an admin token.
 func (c *Client) SetBag(ctx context.Context, p Pattern, settings BagSettings) (info BagInfo, err error) {
+	if err := admin.CheckRate(settings.Rate); err != nil { // JSON has no NaN.
+		return info, err
+	}
 	err = c.setWithVersion(ctx, c.space.Name, func(version admin.Version) (err error) {
 		body, _ := json.Marshal(struct { // plain data
 			BagSettings

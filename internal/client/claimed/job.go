@@ -37,6 +37,8 @@ type Job struct {
 	Losses int
 	// IsSecondCopy is set if another worker had the job when this claim was made.
 	IsSecondCopy bool
+	// IsPaced is set if its bag may have a rate, which counts on its starting at once.
+	IsPaced bool
 	// Streak last passed the job over, when the cluster's clock read PassedOver. It is 0 if none has.
 	Streak, PassedOver uint64
 	// Saved describes the job's state, or is nil.
@@ -93,7 +95,7 @@ func (t *Terms) DecodeRenewal(reply *wire.Reply, renewed int) (claims, reads []J
 		note := notes.Next(i)
 		claims[i] = Job{Failures: int(note.Failures), Priority: int(reply.Priority), ID: id, Terms: t, Losses: int(note.Losses), Waited: claims[i].Waited}
 		claims[i].Streak, claims[i].PassedOver, claims[i].Saved = note.Streak, note.PassedOver, note.Saved
-		claims[i].IsSecondCopy = note.IsSecondCopy
+		claims[i].IsSecondCopy, claims[i].IsPaced = note.IsSecondCopy, reply.IsPaced
 		before := len(batch)
 		if claims[i].Tuple, batch, err = tuple.Decode(batch); err != nil {
 			return nil, nil, err

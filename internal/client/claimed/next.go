@@ -111,7 +111,7 @@ func (t *Terms) nextIfAnyWaits(ctx context.Context, roundTrip time.Duration) *Jo
 		switch {
 		case err == nil:
 			return t.next(ctx, &reply)
-		case seen.Paused || !errcode.Is(err, errcode.Timeout):
+		case seen.Paused || seen.IsPaced || !errcode.Is(err, errcode.Timeout):
 			return nil
 		}
 	}

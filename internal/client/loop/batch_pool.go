@@ -61,14 +61,18 @@ func (l *loop) gatherBatch(patient context.Context, begin func() bool) (jobs []*
 	}
 	mayRun := len(jobs) > 0 && begin()
 	for goesOn, late := mayRun, 0; goesOn && !isFull() && l.claiming.Err() == nil; {
-		if clock()-jobs[0].Arrived >= l.Batches.Wait || patient.Err() != nil {
+		patience := l.batchWait(jobs[0]) - (clock() - jobs[0].Arrived)
+		if patience <= 0 || patient.Err() != nil {
+			if jobs[0].IsPaced { // The jobs that are in the bag would come only at its rate.
+				break
+			}
 			if late++; late == uncountedClaims+1 { // A trickle of jobs must not hold the batch back.
 				size = len(jobs) + l.countWaiting(size-len(jobs))
 				continue
 			}
 		}
 		var claims []claimed.Job
-		claims, goesOn = l.claimMore(patient, wanted(), l.Batches.Wait-(clock()-jobs[0].Arrived))
+		claims, goesOn = l.claimMore(patient, wanted(), patience)
 		pool.add(claims)
 	}
 	if pool.waiting.Add(-1) == 0 {

@@ -25,6 +25,8 @@ type chain struct {
 	started time.Duration
 	// lost is what the running job has entered in the loop's spread.
 	lost int
+	// wasLate is set if the last job went back for its rate; see paced.go.
+	wasLate bool
 	// verdict is on the last job, and fault is the loop's error.
 	verdict health.Verdict
 	fault   error
@@ -135,6 +137,11 @@ func (c *chain) makeReady() bool {
 	var err error
 	if len(c.readPatterns) > 0 && (c.slot.hasFedReads || c.slot.missingReads(c.job, clock()) != 0) {
 		err = c.beforeAged(c.readInSlot)
+	}
+	if err == nil && c.hasMissedItsTurn(c.job) {
+		c.spread.Leave(c.job.Losses)
+		c.fault = c.returnUnstarted(c.job)
+		return false
 	}
 	if c.started = clock(); err == nil {
 		c.lost = c.job.Losses

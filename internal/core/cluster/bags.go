@@ -51,7 +51,10 @@ func (c *Cluster) parseChoice(body []byte) (*catalog.Bag, *errcode.Error) {
 	if err != nil {
 		return nil, errcode.From(err)
 	}
-	bag := &catalog.Bag{Space: choice.Space, Signature: signature, Width: choice.Width, Cap: catalog.Cap(chosen)}
+	bag := &catalog.Bag{Space: choice.Space, Signature: signature, Width: choice.Width, Cap: catalog.Cap(chosen), Rate: choice.Rate}
+	if err := admin.CheckRate(choice.Rate); err != nil {
+		return nil, errcode.From(err)
+	}
 	if choice.RequiredTag != nil {
 		bag.SetsTag, bag.RequiredTag = true, *choice.RequiredTag
 	}

@@ -26,7 +26,7 @@ func indexBags(records []catalog.Bag) map[uint64]spaceBags {
 		if !known {
 			bags = spaceBags{records: map[string]catalog.Bag{}, bySignature: map[string]int{}, byToken: map[uint64]int{}, orderedFamilies: map[string]bool{}}
 		}
-		bags.records[string(bag.Signature)], bags.requiresTags = bag, bags.requiresTags || bag.RequiredTag != ""
+		bags.records[string(bag.Signature)], bags.requiresTags = bag, bags.requiresTags || bag.RequiredTag != "" || bag.Rate > 0
 		if signature := tuple.Signature(bag.Signature); bag.Width == admin.Ordered && signature.IsValid() {
 			bags.orderedFamilies[string(signature.AppendFamily(nil))] = true
 		}
@@ -66,7 +66,12 @@ func (v *View) RequiredTag(space uint64, signature tuple.Signature) string {
 	return v.bags[space].records[string(signature)].RequiredTag
 }
 
-// RequiresTags reports whether any bag of a space has a RequiredTag.
+// Rate returns how many of a bag's jobs may start in a second, or 0 for any number.
+func (v *View) Rate(space uint64, signature tuple.Signature) float64 {
+	return v.bags[space].records[string(signature)].Rate
+}
+
+// RequiresTags reports whether any bag of a space has a RequiredTag or a Rate.
 func (v *View) RequiresTags(space uint64) bool { return v.bags[space].requiresTags }
 
 // Intent returns a bag's latest, if that is open or was refused.

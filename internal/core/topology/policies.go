@@ -13,7 +13,12 @@ import (
 // indexPolicies makes the policy of each space that has a setting.
 func (v *View) indexPolicies() {
 	caps, tags := map[uint64][]policy.Cap{}, map[uint64][]policy.RequiredTag{}
+	rates := map[uint64][]policy.Rate{}
 	for _, bag := range v.state.Bags {
+		if signature := tuple.Signature(bag.Signature); bag.Rate > 0 && signature.IsValid() {
+			placement := v.Placement(v.byID[bag.Space])
+			rates[bag.Space] = append(rates[bag.Space], policy.Rate{Signature: string(signature), PerSecond: bag.Rate, Home: placement.Home(signature)})
+		}
 		if bag.RequiredTag != "" {
 			tags[bag.Space] = append(tags[bag.Space], policy.RequiredTag{Signature: string(bag.Signature), Tag: bag.RequiredTag})
 		}
@@ -33,6 +38,7 @@ func (v *View) indexPolicies() {
 		}
 		p.Caps = slices.SortedStableFunc(slices.Values(caps[space.ID]), func(a, b policy.Cap) int { return cmp.Compare(a.Serial, b.Serial) })
 		p.Tags = slices.SortedFunc(slices.Values(tags[space.ID]), func(a, b policy.RequiredTag) int { return cmp.Compare(a.Signature, b.Signature) })
+		p.Rates = slices.SortedFunc(slices.Values(rates[space.ID]), func(a, b policy.Rate) int { return cmp.Compare(a.Signature, b.Signature) })
 		if !p.IsEmpty() {
 			v.policies[space.ID] = p
 		}
@@ -54,4 +60,10 @@ func (v *View) SpacesWithPolicies() []uint64 { return v.withPolicies }
 // MeetsPause reports whether some bag that a pattern could match is paused.
 func (v *View) MeetsPause(space uint64, pattern *tuple.Pattern) bool {
 	return slices.ContainsFunc(v.pauses[space], func(paused *tuple.Pattern) bool { return catalog.PausedBags(paused).Meets(pattern) })
+}
+
+// MeetsRate reports whether some bag that a pattern could match has a rate.
+func (v *View) MeetsRate(space uint64, pattern *tuple.Pattern) bool {
+	p := v.policies[space]
+	return p != nil && policy.MeetsRate(p.Rates, pattern)
 }

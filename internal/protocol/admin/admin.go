@@ -224,6 +224,8 @@ type Work struct {
 	OverQuota bool `json:"over_quota,omitempty"`
 	// RequiredTag is the only one whose workers get its jobs, unless it is empty.
 	RequiredTag string `json:"require_tag,omitempty"`
+	// Rate is how many of its jobs may start in a second, unless it is 0.
+	Rate float64 `json:"rate,omitempty"`
 	// Cap is there if the bag keeps only its best tuples.
 	Cap *Cap `json:"cap,omitempty"`
 	// Retries is set if a job waits for another try, after it failed or lost its worker. Unlike Failed, it outlasts a leader.

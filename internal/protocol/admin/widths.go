@@ -24,6 +24,8 @@ type BagChoice struct {
 	Lowest bool `json:"lowest,omitempty"`
 	// RequiredTag is nil to leave that as it is, and empty to let workers of any tag have the bag's jobs.
 	RequiredTag *string `json:"require_tag,omitempty"`
+	// Rate is how many jobs may start in a second. It is 0 to leave that as it is, and NoRate to end it.
+	Rate float64 `json:"rate,omitempty"`
 	// Confirm lets the cap delete stored tuples.
 	Confirm bool    `json:"confirm,omitempty"`
 	Version Version `json:"version,omitempty"`
@@ -45,6 +47,8 @@ type BagSpan struct {
 	Pending *Cap `json:"pending,omitempty"`
 	// RequiredTag is the only one whose workers get its jobs, unless it is empty.
 	RequiredTag string `json:"require_tag,omitempty"`
+	// Rate is in jobs a second, or 0 for none.
+	Rate float64 `json:"rate,omitempty"`
 }
 
 // BagRecord is what the catalog knows of one bag.
@@ -59,4 +63,6 @@ type BagRecord struct {
 	Intent Intent `json:"intent,omitzero"`
 	// RequiredTag is as in a BagSpan.
 	RequiredTag string `json:"require_tag,omitempty"`
+	// Rate is in jobs a second, or 0 for none.
+	Rate float64 `json:"rate,omitempty"`
 }

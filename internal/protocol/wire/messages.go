@@ -497,6 +497,8 @@ type Reply struct {
 	HeldBack bool `msg:"held_back,omitempty"`
 	// Paused says that some bag which the pattern could match is paused. It comes with a claim's time-out and an OpRdp's answer.
 	Paused bool `msg:"paused,omitempty"`
+	// IsPaced says that some such bag has a rate, so that its jobs should start at once. It comes with claims and an OpRdp's answer.
+	IsPaced bool `msg:"paced,omitempty"`
 	// Held has the claim on each tuple of an OpHeld.
 	Held []Holding `msg:"held,omitempty"`
 	// Values are large values.

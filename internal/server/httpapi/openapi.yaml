@@ -333,6 +333,7 @@ paths:
                   oneOf: [{type: integer, minimum: 1, maximum: 100000}, {type: string, enum: [all]}]
                 field: {type: integer, minimum: 1, maximum: 63, description: "The int or float field to rank by, counted from 0. The default is the last."}
                 lowest: {type: boolean, description: Lower is better.}
+                rate: {oneOf: [{type: number}, {type: string, enum: [none]}], description: How many of the bag's jobs may start in a second.}
                 require_tag: {type: string, description: "Gives the bag's jobs only to claims with this tag, or to any if it is empty."}
                 confirm: {type: boolean, description: Lets keep delete tuples that are stored already.}
                 version: {$ref: "#/components/schemas/Version"}
@@ -1043,6 +1044,7 @@ components:
         shards: {type: array, items: {type: integer}, description: "Where the bag's tuples may be, its home first."}
         draining: {type: array, items: {type: integer}, description: Those that take no new tuples.}
         require_tag: {type: string}
+        rate: {type: number}
         keep: {type: integer, description: Present if the bag keeps only this many of its best tuples.}
         field: {type: integer}
         lowest: {type: boolean}
@@ -1147,6 +1149,7 @@ components:
               due_ms: {type: integer, description: What is left of its last delay.}
         youngest_ms: {type: integer, description: About the age of the newest claim.}
         paused: {type: boolean, description: "Given while the bag is paused."}
+        rate: {type: number, description: How many of its jobs may start in a second.}
         require_tag: {type: string, description: Only workers with this tag get its jobs.}
         over_quota: {type: boolean, description: "Given while its space's quota refuses claims."}
         retries: {type: boolean, description: "Given if a job waits for another try, after it failed or lost its worker."}

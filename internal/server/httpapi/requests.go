@@ -71,6 +71,11 @@ func readBagSettings(m *members, r *wire.Request) {
 	m.decode("lowest", &choice.Lowest, "true or false")
 	m.decode("confirm", &choice.Confirm, "true or false")
 	m.decode("require_tag", &choice.RequiredTag, "a string")
+	if rate := m.raw("rate"); string(rate) == `"none"` {
+		choice.Rate = admin.NoRate
+	} else if m.decode("rate", &choice.Rate, `a number or "none"`); rate != nil && choice.Rate <= 0 {
+		m.fail("rate", errcode.New(errcode.Invalid, `give jobs a second above 0, or "none"; to start no job, pause the bag`))
+	}
 	choice.Version = m.version()
 	r.Body, _ = json.Marshal(choice) // plain data
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -19,10 +21,11 @@ func newBagCommand() *cobra.Command {
 func newBagSetCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "set PATTERN",
-		Short: "Choose how far a bag spreads, which tuples it keeps, and which workers get its jobs",
+		Short: "Choose how far a bag spreads, which tuples it keeps, and who gets its jobs how fast",
 		Example: `  shardline bag set '("job", ?int, ?string)' --ordered
   shardline bag set '("result", ?int, ?float)' --keep 10000 --field 2 --lowest
-  shardline bag set '("job", ?int, ?string)' --require-tag v2`,
+  shardline bag set '("job", ?int, ?string)' --require-tag v2
+  shardline bag set '("job", ?int, ?string)' --rate 20/s`,
 	}
 	set := cmd.Flags()
 	chosen := map[shardline.Width]*bool{
@@ -42,7 +45,11 @@ func newBagSetCommand() *cobra.Command {
 		settings.RequireTag = &tag
 		return nil
 	})
-	cmd.MarkFlagsOneRequired("wide", "ordered", "auto", "keep", "require-tag")
+	set.Func("rate", "start at most `N/s` jobs in the whole cluster, or N/m, N/h or none", func(text string) (err error) {
+		settings.Rate, err = parseRate(text)
+		return err
+	})
+	cmd.MarkFlagsOneRequired("wide", "ordered", "auto", "keep", "rate", "require-tag")
 	cmd.MarkFlagsMutuallyExclusive("wide", "ordered", "auto")
 	return patternCommand(cmd, func(flags *clientFlags, pattern *tuple.Pattern) error {
 		if set.Changed("field") && settings.Field == 0 {
@@ -74,6 +81,30 @@ func parseKeep(text string) (int, error) {
 	return keep, nil
 }
 
+func parseRate(text string) (perSecond float64, err error) {
+	if text == "none" {
+		return shardline.NoRate, nil
+	}
+	number, unit, _ := strings.Cut(text, "/")
+	jobs, err := strconv.ParseFloat(number, 64)
+	seconds := map[string]float64{"s": 1, "m": 60, "min": 60, "h": 3600}[unit]
+	if err != nil || jobs <= 0 || seconds == 0 {
+		return 0, errors.New(`give a number above 0 with its unit, as in 20/s, 100/m or 5/h, or "none"`)
+	}
+	return jobs / seconds, nil
+}
+
+func rateText(perSecond float64) string {
+	switch {
+	case perSecond >= 1:
+		return fmt.Sprintf("%.10g/s", math.Round(perSecond*1000)/1000)
+	case perSecond*60 >= 1:
+		return fmt.Sprintf("%.4g/m", perSecond*60)
+	default:
+		return fmt.Sprintf("%.4g/h", perSecond*3600)
+	}
+}
+
 func newBagShowCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "show PATTERN", Short: "Print a bag's settings, and how many shards it is on"}
 	return patternCommand(cmd, func(flags *clientFlags, pattern *tuple.Pattern) error {
@@ -94,6 +125,9 @@ func describeBag(info shardline.BagInfo) string {
 	}
 	if info.Keep > 0 {
 		text += ", keeps " + describeCap(info.BagSettings)
+	}
+	if info.Rate > 0 {
+		text += ", starts at most " + rateText(info.Rate)
 	}
 	if info.RequireTag != nil {
 		text += ", requires the tag " + *info.RequireTag

@@ -54,6 +54,20 @@ func tagsText(fleets []tagsReport, bags []bagReport) (sections []string) {
 	return []string{table("SPACE\tJOBS\tTAG\tWORKERS", rows)}
 }
 
+// ratesText returns a section on the bags that have a rate, if there are any.
+func ratesText(bags []bagReport) (sections []string) {
+	var rows []string
+	for _, bag := range bags {
+		if bag.Rate > 0 {
+			rows = append(rows, fmt.Sprintf("%s\t%s\t%s", bag.Space, tupleCell(notation.Text(bag.Pattern)), rateText(bag.Rate)))
+		}
+	}
+	if rows == nil {
+		return nil
+	}
+	return []string{table("SPACE\tBAG\tSTARTS AT MOST", rows)}
+}
+
 // overdueText returns a section on the jobs that have run far longer than the rest, if there are any.
 func overdueText(bags []bagReport) (sections []string) {
 	var rows []string

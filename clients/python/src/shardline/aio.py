@@ -397,6 +397,7 @@ class Space:
         lowest: bool = False,
         confirm: bool = False,
         require_tag: str | None = None,
+        rate: float | Literal["none"] | None = None,
         timeout: float | None = None,
     ) -> BagInfo:
         steps = bags.choose(
@@ -408,6 +409,7 @@ class Space:
             lowest=lowest,
             confirm=confirm,
             require_tag=require_tag,
+            rate=rate,
             timeout=timeout,
         )
         return await self._drive(steps)

@@ -145,6 +145,7 @@ func (g *Room) completeBags(total *admin.Bags, work activities, asked admin.Bags
 	for i := range total.Bags {
 		signature, _ := tuple.MustParsePattern(total.Bags[i].Pattern).Signature()
 		total.Bags[i].RequiredTag = g.Cluster.View().RequiredTag(total.Bags[i].Space, signature)
+		total.Bags[i].Rate = g.Cluster.View().Rate(total.Bags[i].Space, signature)
 		if kept := g.Cluster.View().Cap(total.Bags[i].Space, signature); kept.Keep > 0 {
 			total.Bags[i].Cap = &admin.Cap{Keep: kept.Keep, Field: kept.Field, Lowest: kept.Lowest}
 		}

@@ -2,6 +2,7 @@ package manage
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 
@@ -29,6 +30,7 @@ func (o *bagShow) Start() {
 func findBagSpan(r *kernel.Request, found func(admin.BagSpan), refused func(*command.Outcome)) {
 	view, home := r.Gateway.Cluster.View(), r.Span.Home()
 	span, pending := admin.BagSpan{Width: view.Width(r.Space, r.Signature), Shards: []uint32{home}, RequiredTag: view.RequiredTag(r.Space, r.Signature)}, 2
+	span.Rate = view.Rate(r.Space, r.Signature)
 	ask := func(c command.Command, hear func(*command.Answer)) {
 		r.Call(home, c, func(a *command.Answer) {
 			if a.Outcome.Status != command.Done {
@@ -97,17 +99,18 @@ func (o *bagSet) Validate(*kernel.Preparer) error {
 	if err == nil && o.choice.RequiredTag != nil {
 		err = wire.CheckTag(*o.choice.RequiredTag)
 	}
-	return err
+	return cmp.Or(err, admin.CheckRate(o.choice.Rate))
 }
 
 func (o *bagSet) Start() {
-	if o.cap.Serial == 0 && o.choice.RequiredTag == nil {
+	isForJobs := o.choice.RequiredTag != nil || o.choice.Rate != 0
+	if o.cap.Serial == 0 && !isForJobs {
 		o.record(func() { o.awaitHome(func(span admin.BagSpan) { replyBagSpan(&o.Request, span) }) })
 		return
 	}
 	o.afterCallersVersion(func() {
 		switch {
-		case o.Gateway.ClusterVersion() < wire.Version6 && (o.cap.Keep > 0 || o.choice.RequiredTag != nil):
+		case o.Gateway.ClusterVersion() < wire.Version6 && (o.cap.Keep > 0 || isForJobs):
 			o.Fail(wire.ErrNeedsUpgrade)
 		case o.cap.Serial == 0:
 			o.record(o.enforceAndReply)

@@ -94,14 +94,14 @@ func (k *Stock) hasFreeJobs() bool {
 	return k != nil && k.isCounted && (k.counted > 0 || k.urgency.priority > 0)
 }
 
-// someTag stands for those of a pattern's many bags. No worker has it, so none of their stocks is renewed.
+// someTag stands for those of a pattern's many bags, and for a rate. No worker has it, so none of their stocks is renewed.
 const someTag = "\x00"
 
 // followTag notes when the table's bags come to require another tag.
 func (s *Table) followTag() {
 	view := s.room.Cluster.View()
 	tag := view.RequiredTag(s.key.Space, s.signature)
-	if s.signature == nil && view.RequiresTags(s.key.Space) {
+	if s.signature == nil && view.RequiresTags(s.key.Space) || view.Rate(s.key.Space, s.signature) > 0 {
 		tag = someTag
 	}
 	if tag != s.requiredTag {

@@ -134,7 +134,8 @@ const (
 	KindGiveWay        Kind = 183
 	KindFindStragglers Kind = 200
 
-	KindSetPolicy Kind = 148
+	KindSetPolicy  Kind = 148
+	KindAskPermits Kind = 250
 
 	KindPostAccounts Kind = 156
 
@@ -277,7 +278,8 @@ var kinds = [Kinds]struct {
 	KindBreak:          {empty: empty[Break], since: wire.Version6},
 	KindFindStragglers: {empty: empty[FindStragglers], since: wire.Version6},
 
-	KindSetPolicy: {empty: empty[SetPolicy], since: wire.Version6},
+	KindSetPolicy:  {empty: empty[SetPolicy], since: wire.Version6},
+	KindAskPermits: {empty: empty[AskPermits], since: wire.Version6},
 
 	KindPostAccounts: {empty: empty[PostAccounts], since: wire.Version6},
 

@@ -8,7 +8,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple SetPolicy Pause
+//msgp:tuple SetPolicy Pause AskPermits
 
 // SetPolicy brings a shard a space's policy. It needs cluster version 6.
 type SetPolicy struct {
@@ -16,6 +16,22 @@ type SetPolicy struct {
 	// Trimmed is empty, or the signature of a bag. The answer then waits until the shard has dropped what that bag's cap does not keep.
 	Trimmed string
 }
+
+// AskPermits asks the leader of a bag's home for permits to start its jobs, and waits for at least one. The answer has
+// their number as its Count, and as its Stock the milliseconds for which the call waited. It needs cluster version 6.
+type AskPermits struct {
+	Space     uint64
+	Signature string
+	// Jobs is the most that the caller can use. With 0, the call only brings Returned.
+	Jobs uint64
+	// Returned counts permits that were not used, or below 0, jobs that have started without one.
+	Returned int64
+}
+
+// Kind implements Command.
+func (*AskPermits) Kind() Kind { return KindAskPermits }
+
+func (c *AskPermits) space() uint64 { return c.Space }
 
 // Pause stands in for SetPolicy before cluster version 6. It has only the patterns of the paused bags, end to end.
 type Pause struct {

@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/leader/outbox"
 	"github.com/shardline/shardline/internal/core/shard/leader/policies"
 	"github.com/shardline/shardline/internal/core/shard/leader/quota"
+	"github.com/shardline/shardline/internal/core/shard/leader/rates"
 	"github.com/shardline/shardline/internal/core/shard/leader/records"
 	"github.com/shardline/shardline/internal/core/shard/leader/rounds"
 	"github.com/shardline/shardline/internal/core/shard/leader/surveys"
@@ -43,6 +44,7 @@ func (l *leader) wire(number uint64) {
 		{tick: l.followClusterVersion},
 		{tick: l.wide.FollowRecovery},
 		{start: l.policies.Start, tick: l.tickPolicies},
+		{start: l.rates.Start, tick: l.rates.Tick},
 		{tick: l.match.Tick},
 		{tick: l.groups.RecountGroups},
 		{flush: l.match.Flush, tick: l.match.TickShipments},
@@ -104,6 +106,7 @@ func (l *leader) connect(number uint64) {
 		LogArrivalsOn:    l.outbox.LogArrivalsOn,
 		Receiver:         l.outbox.Receiver,
 		Rounds:           &l.rounds,
+		Rates:            &l.rates,
 	})
 	l.outbox = outbox.New(term, outbox.Needs{
 		AnswerWrite:     l.delays.AnswerWrite,
@@ -115,6 +118,11 @@ func (l *leader) connect(number uint64) {
 		ArrivedOn:    l.outbox.ArrivedOn,
 		AfterBarrier: func(c *kernel.Call) { l.afterBarrier(callOf(c)) },
 		Sized:        l.serveEarlyCalls,
+	})
+	l.rates = rates.New(term, rates.Needs{
+		Picked:       l.match.Picked,
+		Permitted:    l.match.TakeUpLeads,
+		AfterBarrier: func(c *kernel.Call) { l.afterBarrier(callOf(c)) },
 	})
 	l.records = records.New(term, records.Needs{KeepBlockedTakers: l.match.KeepBlockedTakers, SpillParts: l.spillParts, StartStamp: h.startStamp})
 	l.rounds = rounds.New(term, rounds.Needs{
@@ -155,6 +163,7 @@ func installFeatures() {
 	install(outbox.Handlers, func(l *leader) *outbox.Leader { return &l.outbox })
 	install(policies.Handlers, func(l *leader) *policies.Leader { return &l.policies })
 	install(quota.Handlers, func(l *leader) *quota.Leader { return &l.quotas })
+	install(rates.Handlers, func(l *leader) *rates.Leader { return &l.rates })
 	install(records.Handlers, func(l *leader) *records.Leader { return &l.records })
 	install(rounds.Handlers, func(l *leader) *rounds.Leader { return &l.rounds })
 	install(surveys.Handlers, func(l *leader) *surveys.Leader { return &l.surveys })
@@ -173,6 +182,7 @@ func (l *leader) stopFeatures() {
 	l.rounds.StopConversions()
 	l.withdrawAll(l.finding)
 	l.quotas.Stop()
+	l.rates.Stop()
 	l.rounds.StopRounds()
 	l.match.Stop()
 	l.delays.Stop()

@@ -19,7 +19,8 @@ import (
 
 // policyChanged hands each part of a policy to its gate. The caps are left to the replicas.
 func (l *leader) policyChanged(before, now *policy.Policy) {
-	if !slices.Equal(before.Jobs, now.Jobs) {
+	if !slices.Equal(before.Jobs, now.Jobs) || !slices.Equal(before.Rates, now.Rates) {
+		l.rates.Follow(now.Space, now.Rates)
 		l.match.FollowJobRules(now.Space, now.Jobs)
 	}
 	if before.Quota != now.Quota { // This comes last, since a quota that ends lets writes go on, whose jobs may be claimed.

@@ -9,9 +9,10 @@ import (
 )
 
 // A job passes the second gate in two steps. A search for a claim passes over the bags whose rules hold their jobs back
-// (match/paused_bags.go), so that claim waits. A job that has been picked may then still be refused, just before it is logged.
+// (match/paused_bags.go) or whose rate is used up (match/paced_bags.go), so that claim waits.
+// A job that has been picked may then still be refused, just before it is logged.
 
-// mayStartJobOf is both steps at once, for a second copy, whose job is not searched for.
+// mayStartJobOf is both steps at once, for a second copy, whose job is not searched for. That also waits for a permit.
 func (l *leader) mayStartJobOf(bag store.BagKey) bool {
 	return !l.match.IsPaused(bag) && !l.host.memory.claimsFull && !l.quotas.Of(bag.Space()).StopsClaims()
 }

@@ -13,13 +13,23 @@ func (l *leader) mayCopyJob(holder uint64) bool {
 func (l *leader) describeCopy(c *call, asked *command.ClaimCopy) { c.Lease = &asked.Lease }
 
 func (l *leader) serveClaimCopy(c *call, asked *command.ClaimCopy) {
-	if !l.mayCopyJob(asked.Holder) || l.refusalOfTag(c.Space, l.machine.Claim(asked.Holder).Bag().Signature(), asked.Lease.Tag) != "" {
-		l.match.ProposeEnding(&c.matching, command.Missed)
-		return
+	isAllowed := func() bool {
+		return l.mayCopyJob(asked.Holder) && l.refusalOfTag(c.Space, l.machine.Claim(asked.Holder).Bag().Signature(), asked.Lease.Tag) == ""
 	}
-	asked.Secret = l.match.SecretFor(&c.matching)
-	c.Become(asked)
-	l.propose(c)
+	decide := func(hasPermit bool) {
+		if !hasPermit || !isAllowed() {
+			l.match.ProposeEnding(&c.matching, command.Missed)
+			return
+		}
+		asked.Secret = l.match.SecretFor(&c.matching)
+		c.Become(asked)
+		l.propose(c)
+	}
+	if isAllowed() {
+		l.rates.AwaitCopy(l.machine.Claim(asked.Holder).Bag(), decide)
+	} else {
+		decide(false)
+	}
 }
 
 // logBreak keeps the time since a stamp out of the lengths of the running jobs. One as short as an election does no harm.

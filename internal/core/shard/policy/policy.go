@@ -5,11 +5,13 @@ package policy
 import (
 	"cmp"
 	"slices"
+
+	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple Cap RequiredTag
+//msgp:tuple Cap RequiredTag Rate
 
 // Policy is what one version of a cluster's catalog says of a space and its bags. Its lists are never changed in place.
 // It is stored as a map, so a new field needs no new command.
@@ -26,6 +28,8 @@ type Policy struct {
 	Jobs []JobRule `msg:"j,omitempty"`
 	// Tags decide to which workers. They are in order of their signatures.
 	Tags []RequiredTag `msg:"t,omitempty"`
+	// Rates decide how often. They are in order of their signatures.
+	Rates []Rate `msg:"r,omitempty"`
 	// Caps decide which of a bag's tuples stay as others come. They are in order of their serials, and include the lifted ones.
 	Caps []Cap `msg:"k,omitempty"`
 }
@@ -54,6 +58,18 @@ func (p *Policy) TagOf(signature string) string {
 	return ""
 }
 
+// Rate bounds how many of a bag's jobs start in a second, on all shards together. The leader of Home gives out the permits.
+type Rate struct {
+	Signature string
+	PerSecond float64
+	Home      uint32
+}
+
+// MeetsRate reports whether a pattern may match a job of a bag that has one of these rates.
+func MeetsRate(rates []Rate, pattern *tuple.Pattern) bool {
+	return slices.ContainsFunc(rates, func(r Rate) bool { return pattern.Admits(tuple.Signature(r.Signature)) })
+}
+
 // Cap is a command.Cap with the signature of its bag.
 type Cap struct {
 	Signature   string
@@ -70,7 +86,7 @@ func (p *Policy) Replaces(old *Policy) bool {
 // SaysTheSame reports whether two policies differ in no more than their versions.
 func (p *Policy) SaysTheSame(other *Policy) bool {
 	return p.IsPartial == other.IsPartial && p.Quota == other.Quota && slices.Equal(p.Jobs, other.Jobs) && slices.Equal(p.Caps, other.Caps) &&
-		slices.Equal(p.Tags, other.Tags)
+		slices.Equal(p.Tags, other.Tags) && slices.Equal(p.Rates, other.Rates)
 }
 
 // IsEmpty reports whether the space has no setting.

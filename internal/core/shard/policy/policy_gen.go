@@ -122,8 +122,8 @@ func (z JobRule) Msgsize() (s int) {
 func (z *Policy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.IsPartial == false {
 		zb0001Len--
@@ -137,9 +137,13 @@ func (z *Policy) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Caps == nil {
+	if z.Rates == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Caps == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -213,13 +217,25 @@ func (z *Policy) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "r"
+			o = append(o, 0xa1, 0x72)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Rates)))
+			for za0003 := range z.Rates {
+				// array header, size 3
+				o = append(o, 0x93)
+				o = msgp.AppendString(o, z.Rates[za0003].Signature)
+				o = msgp.AppendFloat64(o, z.Rates[za0003].PerSecond)
+				o = msgp.AppendUint32(o, z.Rates[za0003].Home)
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "k"
 			o = append(o, 0xa1, 0x6b)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Caps)))
-			for za0003 := range z.Caps {
-				o, err = z.Caps[za0003].MarshalMsg(o)
+			for za0004 := range z.Caps {
+				o, err = z.Caps[za0004].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Caps", za0003)
+					err = msgp.WrapError(err, "Caps", za0004)
 					return
 				}
 			}
@@ -381,22 +397,61 @@ func (z *Policy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "k":
+		case "r":
 			var zb0007 uint32
 			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rates")
+				return
+			}
+			if cap(z.Rates) >= int(zb0007) {
+				z.Rates = (z.Rates)[:zb0007]
+			} else {
+				z.Rates = make([]Rate, zb0007)
+			}
+			for za0003 := range z.Rates {
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Rates", za0003)
+					return
+				}
+				if zb0008 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0008}
+					return
+				}
+				z.Rates[za0003].Signature, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Rates", za0003, "Signature")
+					return
+				}
+				z.Rates[za0003].PerSecond, bts, err = msgp.ReadFloat64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Rates", za0003, "PerSecond")
+					return
+				}
+				z.Rates[za0003].Home, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Rates", za0003, "Home")
+					return
+				}
+			}
+		case "k":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Caps")
 				return
 			}
-			if cap(z.Caps) >= int(zb0007) {
-				z.Caps = (z.Caps)[:zb0007]
+			if cap(z.Caps) >= int(zb0009) {
+				z.Caps = (z.Caps)[:zb0009]
 			} else {
-				z.Caps = make([]Cap, zb0007)
+				z.Caps = make([]Cap, zb0009)
 			}
-			for za0003 := range z.Caps {
-				bts, err = z.Caps[za0003].UnmarshalMsg(bts)
+			for za0004 := range z.Caps {
+				bts, err = z.Caps[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Caps", za0003)
+					err = msgp.WrapError(err, "Caps", za0004)
 					return
 				}
 			}
@@ -423,8 +478,12 @@ func (z *Policy) Msgsize() (s int) {
 		s += 1 + msgp.StringPrefixSize + len(z.Tags[za0002].Signature) + msgp.StringPrefixSize + len(z.Tags[za0002].Tag)
 	}
 	s += 2 + msgp.ArrayHeaderSize
-	for za0003 := range z.Caps {
-		s += z.Caps[za0003].Msgsize()
+	for za0003 := range z.Rates {
+		s += 1 + msgp.StringPrefixSize + len(z.Rates[za0003].Signature) + msgp.Float64Size + msgp.Uint32Size
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0004 := range z.Caps {
+		s += z.Caps[za0004].Msgsize()
 	}
 	return
 }
@@ -508,6 +567,54 @@ func (z *Quota) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Quota) Msgsize() (s int) {
 	s = 1 + 2 + msgp.Int64Size + 2 + msgp.StringPrefixSize + len(z.SpaceName)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Rate) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Signature)
+	o = msgp.AppendFloat64(o, z.PerSecond)
+	o = msgp.AppendUint32(o, z.Home)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Rate) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Signature, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Signature")
+		return
+	}
+	z.PerSecond, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "PerSecond")
+		return
+	}
+	z.Home, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Home")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Rate) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Signature) + msgp.Float64Size + msgp.Uint32Size
 	return
 }
 

@@ -23,6 +23,8 @@ type Bag struct {
 	// RequiredTag is empty if there is none. A choice changes it only with SetsTag.
 	RequiredTag string `msg:",omitempty"`
 	SetsTag     bool   `msg:",omitempty"`
+	// Rate is in jobs a second, or 0 for none. In a choice it is as in admin.BagChoice.
+	Rate float64 `msg:",omitempty"`
 }
 
 // Cap is admin.Cap as it is stored.
@@ -35,7 +37,7 @@ type Cap struct {
 
 // StoredBag undoes Record.
 func StoredBag(r admin.BagRecord) Bag {
-	bag := Bag{Space: r.Space, Signature: r.Signature, Width: r.Width, Token: r.Token, Cap: Cap(r.Cap), RequiredTag: r.RequiredTag}
+	bag := Bag{Space: r.Space, Signature: r.Signature, Width: r.Width, Token: r.Token, Cap: Cap(r.Cap), RequiredTag: r.RequiredTag, Rate: r.Rate}
 	if r.Intent != (admin.Intent{}) {
 		bag.Intent = &Intent{Cap(r.Intent.Cap), r.Intent.Width, r.Intent.IsRefused}
 	}
@@ -44,7 +46,7 @@ func StoredBag(r admin.BagRecord) Bag {
 
 // Record returns the bag as other packages know it.
 func (bag *Bag) Record() admin.BagRecord {
-	r := admin.BagRecord{Space: bag.Space, Signature: bag.Signature, Width: bag.Width, Token: bag.Token, Cap: admin.Cap(bag.Cap), RequiredTag: bag.RequiredTag}
+	r := admin.BagRecord{Space: bag.Space, Signature: bag.Signature, Width: bag.Width, Token: bag.Token, Cap: admin.Cap(bag.Cap), RequiredTag: bag.RequiredTag, Rate: bag.Rate}
 	if i := bag.Intent; i != nil {
 		r.Intent = admin.Intent{Cap: admin.Cap(i.Cap), Width: i.Width, IsRefused: i.IsRefused}
 	}
@@ -56,9 +58,9 @@ func (bag *Bag) Check() *errcode.Error {
 	switch {
 	case len(bag.Signature) > limits.WideSignatureBytes:
 		return errcode.New(errcode.TooLarge, "a bag whose first field is so long always stays on one shard, and keeps all its tuples")
-	case bag.Width == "" && (bag.Cap.Serial != 0 || bag.Intent != nil || bag.SetsTag || bag.RequiredTag != ""):
+	case bag.Width == "" && (bag.Cap.Serial != 0 || bag.Intent != nil || bag.SetsTag || bag.RequiredTag != "" || bag.Rate != 0):
 	case bag.Width == "" && bag.Token == 0:
-		return errcode.New(errcode.Invalid, "give the bag a width, a number of tuples to keep, or a tag to require")
+		return errcode.New(errcode.Invalid, "give the bag a width, a number of tuples to keep, a rate, or a tag to require")
 	case bag.Token == 0 && !slices.Contains([]string{admin.Auto, admin.Ordered, admin.Wide}, bag.Width):
 		return errcode.New(errcode.Invalid, "a bag's width is %q, %q or %q, and not %.32q", admin.Auto, admin.Ordered, admin.Wide, bag.Width)
 	}
@@ -91,6 +93,7 @@ func (s *State) choose(choice Bag) *errcode.Error {
 	if choice.SetsTag {
 		bag.RequiredTag = choice.RequiredTag
 	}
+	bag.Rate = max(cmp.Or(choice.Rate, bag.Rate), 0)
 	open := bag.openIntent()
 	if choice.Cap.Serial != 0 {
 		// The version outgrows the serials that a recovery has lost.
@@ -124,7 +127,7 @@ func (s *State) list(listing Bag) *errcode.Error {
 	}
 	i, err := s.recordOf(listing)
 	if err == nil {
-		listing.Width, listing.Cap, listing.Intent, listing.RequiredTag = known.Width, known.Cap, known.Intent, known.RequiredTag
+		listing.Width, listing.Cap, listing.Intent, listing.RequiredTag, listing.Rate = known.Width, known.Cap, known.Intent, known.RequiredTag, known.Rate
 		s.Bags = append(slices.Delete(s.Bags, i, i+1), listing)
 	}
 	return err
@@ -178,7 +181,7 @@ func (s *State) Relist(bag Bag, random func() uint64) {
 	s.Bags = append(slices.DeleteFunc(slices.Clone(s.Bags), bag.Is), bag)
 }
 
-// passOnBags forgets a space's listings. Its widths and required tags go to its heir, unless that is zero. Before version 6, so do its caps.
+// passOnBags forgets a space's listings. Its widths, rates and required tags go to its heir, unless that is zero. Before version 6, so do its caps.
 func (s *State) passOnBags(space, heir uint64) {
 	var kept []Bag
 	for _, bag := range s.Bags {
@@ -188,8 +191,8 @@ func (s *State) passOnBags(space, heir uint64) {
 		switch {
 		case bag.Space != space:
 			kept = append(kept, bag)
-		case heir != 0 && (bag.Width != "" || bag.Cap.Keep > 0 || bag.RequiredTag != ""):
-			kept = append(kept, Bag{Space: heir, Signature: bag.Signature, Width: bag.Width, Cap: bag.Cap, RequiredTag: bag.RequiredTag})
+		case heir != 0 && (bag.Width != "" || bag.Cap.Keep > 0 || bag.RequiredTag != "" || bag.Rate != 0):
+			kept = append(kept, Bag{Space: heir, Signature: bag.Signature, Width: bag.Width, Cap: bag.Cap, RequiredTag: bag.RequiredTag, Rate: bag.Rate})
 		}
 	}
 	s.Bags = kept

@@ -10,8 +10,8 @@ import (
 func (z *Bag) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Width == "" {
 		zb0001Len--
@@ -32,6 +32,10 @@ func (z *Bag) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.SetsTag == false {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Rate == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -113,6 +117,11 @@ func (z *Bag) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "SetsTag"
 			o = append(o, 0xa7, 0x53, 0x65, 0x74, 0x73, 0x54, 0x61, 0x67)
 			o = msgp.AppendBool(o, z.SetsTag)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Rate"
+			o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
+			o = msgp.AppendFloat64(o, z.Rate)
 		}
 	}
 	return
@@ -230,6 +239,12 @@ func (z *Bag) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "SetsTag")
 				return
 			}
+		case "Rate":
+			z.Rate, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rate")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -250,7 +265,7 @@ func (z *Bag) Msgsize() (s int) {
 	} else {
 		s += 1 + 4 + z.Intent.Cap.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Intent.Width) + 10 + msgp.BoolSize
 	}
-	s += 12 + msgp.StringPrefixSize + len(z.RequiredTag) + 8 + msgp.BoolSize
+	s += 12 + msgp.StringPrefixSize + len(z.RequiredTag) + 8 + msgp.BoolSize + 5 + msgp.Float64Size
 	return
 }
 

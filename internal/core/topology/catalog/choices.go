@@ -26,6 +26,7 @@ func differ[T comparable](a, b *T) bool { return a != nil && b != nil && *a != *
 func (bag *Bag) contradicts(other *Bag) bool {
 	a, b := bag.Cap, other.Cap
 	return bag.Width != "" && other.Width != "" && bag.Width != other.Width ||
+		bag.Rate != 0 && other.Rate != 0 && bag.Rate != other.Rate ||
 		bag.SetsTag && other.SetsTag && bag.RequiredTag != other.RequiredTag ||
 		a.Serial != 0 && b.Serial != 0 && (a.Keep != b.Keep || a.Field != b.Field || a.Lowest != b.Lowest)
 }

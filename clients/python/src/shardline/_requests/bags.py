@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from typing import Literal, NamedTuple, SupportsIndex
+from typing import Literal, NamedTuple, SupportsFloat, SupportsIndex
 
 from .._transport import wire
 from .._transport.call import Call, Steps
@@ -15,7 +15,7 @@ from .versions import set_with_version
 Width = Literal["auto", "ordered", "wide"]
 Keep = int | Literal["all"]
 
-_KEEP_ALL = -1
+_KEEP_ALL = _NO_RATE = -1
 
 
 class BagInfo(NamedTuple):
@@ -30,6 +30,7 @@ class BagInfo(NamedTuple):
     pending_keep: int | None = None
     """The keep of a cap that has been asked for, and waits for some shard."""
     require_tag: str | None = None
+    rate: float | None = None
 
 
 def show(space: str, pattern: Fields) -> Call[BagInfo]:
@@ -46,6 +47,7 @@ def choose(
     lowest: bool,
     confirm: bool,
     require_tag: str | None,
+    rate: float | Literal["none"] | None,
     timeout: float | None,
 ) -> Steps[BagInfo]:
     import json
@@ -59,6 +61,8 @@ def choose(
         settings["field"] = _from_one("field", field)
     if require_tag is not None:
         settings["require_tag"] = check_tag(require_tag)
+    if rate is not None:
+        settings["rate"] = _NO_RATE if rate == "none" else _per_second(rate)
     request: Message = {"op": wire.SET_BAG, "pattern": encode_pattern(pattern)}
 
     def setting(version: str | None) -> Call[BagInfo]:
@@ -72,6 +76,12 @@ def _from_one(name: str, value: object) -> int:
     if isinstance(value, bool) or not isinstance(value, SupportsIndex) or int(value) < 1:
         raise Invalid(f"{name} must be a whole number from 1, not {value!r}")
     return int(value)
+
+
+def _per_second(rate: object) -> float:
+    if isinstance(rate, bool) or not isinstance(rate, SupportsFloat) or not 0 < float(rate) < 1e300:
+        raise Invalid(f'rate must be a number of jobs a second above 0, or "none", not {rate!r}')
+    return float(rate)
 
 
 def _info(reply: Message) -> BagInfo:

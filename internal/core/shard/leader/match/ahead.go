@@ -64,7 +64,7 @@ func (l *Leader) allowance(c *Call, g *group, budget *int) int {
 	if !c.isAhead() {
 		return c.want
 	}
-	if !l.needs.HasRoomForStock() {
+	if !l.needs.HasRoomForStock() || l.isPaced(g) { // A rate is for starts, so its jobs go only to idle slots.
 		return 0
 	}
 	bag, claimed := g.Bag, l.Machine.ClaimCount()

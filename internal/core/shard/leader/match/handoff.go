@@ -20,7 +20,7 @@ func (l *Leader) HandOff(out *Call, asked *command.Out, confirmed bool) {
 			oldest = g
 		}
 	})
-	if oldest == nil || !oldest.free.Exhausted() || l.Machine.MayBeOutranked(bag, oldest.Pattern) {
+	if oldest == nil || l.isPaced(oldest) || !oldest.free.Exhausted() || l.Machine.MayBeOutranked(bag, oldest.Pattern) {
 		return
 	}
 	switch c := oldest.takers.Front().Value.(*Call); {

@@ -25,6 +25,7 @@ type Leader struct {
 	shipments    shipments
 	expecting    expecting
 	paused       search.Paused
+	aside        []asideLead
 	// earlyNotices are in the order of the log.
 	earlyNotices []*earlyNotice
 
@@ -70,6 +71,7 @@ type Needs struct {
 	Receiver            func(shard uint32) kernel.Receiver
 
 	Rounds Rounds
+	Rates  Rates
 }
 
 // Rounds are the searches for the matches of pending updates. One that finds none may create a tuple,
@@ -112,6 +114,7 @@ func (l *Leader) Flush() {
 // Tick ends old offers and unused groups.
 func (l *Leader) Tick() {
 	l.expireReservations()
+	l.TakeUpLeads()
 	l.dropIdleGroups()
 }
 

@@ -12,7 +12,7 @@ import (
 // A leader picks no job for a claim from a bag that its policy holds back. Claims whose pattern meets such a bag wait in a
 // group of their own, which does not see that bag. Plain takes stay in the usual group, and so are not held up behind them.
 
-// FollowJobRules puts a space's new rules in force.
+// FollowJobRules puts a space's new rules in force. It also follows a change of its rates.
 func (l *Leader) FollowJobRules(space uint64, rules []policy.JobRule) {
 	delete(l.paused, space)
 	for _, rule := range rules {
@@ -42,7 +42,7 @@ func (c *Call) seeksJobs() bool { return c.Lease != nil || c.isForJobs }
 // groupFor returns the group in which a call looks for free matches.
 func (l *Leader) groupFor(c *Call) *group {
 	g := l.groupOf(c.Space, c.Area, c.Pattern, nil)
-	if len(l.paused) > 0 && c.seeksJobs() && l.paused.Meet(c.Space, g.Pattern) {
+	if c.seeksJobs() && (len(l.paused) > 0 && l.paused.Meet(c.Space, g.Pattern) || l.needs.Rates.Meets(c.Space, g.Pattern)) {
 		return l.groupOf(c.Space, c.Area, c.Pattern, &l.paused)
 	}
 	return g

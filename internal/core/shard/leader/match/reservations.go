@@ -56,6 +56,8 @@ type Reservation struct {
 	ended     bool
 	// isFirm is set on an offer to a taker that has waited for its turn.
 	isFirm bool
+	// isPaced is set if a claim has picked it under a rate, and must pay for it.
+	isPaced bool
 }
 
 type reservations struct {
@@ -88,13 +90,20 @@ func (l *Leader) reserve(g *group, held *Reservation, want int, budget *int) *Re
 		if at == nil || held != nil && at.Bag != held.bag {
 			break
 		}
+		most := want - held.size()
+		if g.Paused != nil {
+			if most = min(most, l.needs.Rates.Left(at.Bag)); most == 0 {
+				l.putAside(g, want-held.size())
+				continue
+			}
+		}
 		from, until := &at.From, uint64(math.MaxUint64)
 		returned, isReturned := l.Machine.Returned.Next(at.Bag, max(at.From, at.ReturnedFrom))
 		if isReturned {
 			at.ReturnedFrom = max(at.From, at.ReturnedFrom, returned.First)
 			from, until = &at.ReturnedFrom, returned.End
 		}
-		span, count, bytes, done := l.nextFree(g, at.Bag, from, until, want-held.size(), limits.BatchBytes-held.weight(), budget)
+		span, count, bytes, done := l.nextFree(g, at.Bag, from, until, most, limits.BatchBytes-held.weight(), budget)
 		if count > 0 {
 			if held == nil {
 				held = &Reservation{group: g, bag: at.Bag, tail: l.Store.Bag(at.Bag).Tail}

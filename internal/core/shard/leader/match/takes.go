@@ -117,6 +117,7 @@ func (l *Leader) Decided(c *Call) command.Outcome {
 // acknowledged, so those are looked up again behind a read barrier.
 func (l *Leader) answerRetry(c *Call, outcome command.Outcome) {
 	l.StopShipping(c)
+	l.payAgain(c, &outcome)
 	switch {
 	case c.Kind == command.KindTake && c.IsNamed() && len(outcome.Tuples) > 0:
 		l.needs.AfterBarrier(&c.Call)
@@ -235,6 +236,7 @@ var standInTuples = threshold.Of[uint64](math.MaxUint64, 2)
 func (l *Leader) pick(c *Call, held *Reservation) {
 	if c.held = held; c.Lease != nil {
 		l.demand.note(held.count, l.Now())
+		held.isPaced = l.isPaced(held.group)
 	}
 	if g := held.group; !held.bag.Is(g.Space, g.Area.At(held.bag.Priority()), g.signature) {
 		g.signature = held.bag.Signature()
@@ -265,7 +267,7 @@ func (l *Leader) SecretFor(c *Call) uint64 {
 // Stock guesses how many more takes like c would find a match. c was granted held, which may be nil.
 func (l *Leader) Stock(c *Call, held *Reservation) uint64 {
 	g := c.group
-	if c.IfNone != command.Once || held == nil && !c.isAhead() || g == nil || g.takers.Len() > 0 || g.free.Exhausted() || c.Lease != nil && l.hidesJobs() {
+	if c.IfNone != command.Once || held == nil && !c.isAhead() || g == nil || g.takers.Len() > 0 || g.free.Exhausted() || c.Lease != nil && l.hidesJobs(g) {
 		return 0
 	}
 	bag := g.Bag
@@ -352,7 +354,9 @@ func (l *Leader) EndPick(c *Call, outcome *command.Outcome) (held *Reservation, 
 	if c.shipping != nil && l.awaitsAnnouncements(c, outcome) {
 		return nil, true
 	}
-	held = c.held
+	if held = c.held; held != nil && held.isPaced {
+		l.payFor(held)
+	}
 	l.release(held)
 	c.held = nil
 	return held, false

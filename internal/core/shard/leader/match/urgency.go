@@ -60,7 +60,8 @@ func (g *group) wakeSupplies() {
 
 // hidesJobs reports whether gateways are told that the shard has no jobs, because it could not store their results.
 // They then send workers to other shards. A claim that finds none there still gets these, by a reservation.
-func (l *Leader) hidesJobs() bool { return l.DiskFull(l.Shard) }
+// So it is with a rate, since a claim that came straight here would mostly find no permit.
+func (l *Leader) hidesJobs(g *group) bool { return l.DiskFull(l.Shard) || l.isPaced(g) }
 
 // urgency reports isBare if the shard has no match, so that only a new one can change the answer.
 func (l *Leader) urgency(c *Call) (answer command.Answer, ready, isBare bool) {
@@ -85,7 +86,7 @@ func (l *Leader) urgency(c *Call) (answer command.Answer, ready, isBare bool) {
 		answer.Stock = l.Store.Bag(g.Bag).Live
 		isBare = answer.Stock == 0
 	}
-	if answer.Outcome.Priority == 0 && l.hidesJobs() {
+	if answer.Outcome.Priority == 0 && l.hidesJobs(g) {
 		answer.Stock = 0
 	}
 	return answer, answer.Outcome.Priority > 0 || supply.Known > 0 || command.IsFarFrom(answer.Stock, supply.Jobs), isBare

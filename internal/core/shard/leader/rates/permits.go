@@ -1,0 +1,149 @@
+package rates
+
+import (
+	"math"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
+	"github.com/shardline/shardline/internal/core/store"
+)
+
+// An ask is withdrawn once no claim has wanted a permit for wantedFor. A second copy waits for one for copyWait.
+const wantedFor, copyWait = 100 * time.Millisecond, 500 * time.Millisecond
+
+// permits are what one leader holds of a bag's rate.
+type permits struct {
+	// lots are oldest first, and have held in all.
+	lots []lot
+	held int
+	// returned is what the home has yet to be told, as in command.AskPermits.
+	returned int64
+	// spent counts the jobs since the last ask.
+	spent    int
+	asking   *link.Call
+	wantedAt time.Duration
+	// wasLate is set if the last permits were long on their way.
+	wasLate bool
+	copies  []waitingCopy
+}
+
+type lot struct {
+	count int
+	endAt time.Duration
+}
+
+type waitingCopy struct {
+	done  func(mayStart bool)
+	endAt time.Duration
+}
+
+// Left returns how many more jobs of a bag may be picked now.
+func (l *Leader) Left(key store.BagKey) int {
+	b := l.byBag[key.Plain()]
+	if b == nil {
+		return math.MaxInt
+	}
+	l.expire(b)
+	return max(b.held-l.needs.Picked(b.key), 0)
+}
+
+// expire gives old permits back. One that a pick relies on stays spent, so if that claim comes late, it is paid for twice:
+// once in the seconds before it, and once in those after it.
+func (l *Leader) expire(b *bag) {
+	for ; len(b.lots) > 0 && l.Now() >= b.lots[0].endAt; b.lots = kernel.DropFirst(b.lots) {
+		old := b.lots[0].count
+		b.held -= old
+		b.returned += int64(old - min(old, max(l.needs.Picked(b.key)-b.held, 0)))
+	}
+}
+
+// Spend pays for claims that have been applied, or that are answered again.
+func (l *Leader) Spend(key store.BagKey, jobs int) {
+	b := l.byBag[key.Plain()]
+	if b == nil {
+		return
+	}
+	l.expire(b)
+	for b.spent += jobs; jobs > 0 && len(b.lots) > 0; {
+		paid := min(jobs, b.lots[0].count)
+		if jobs, b.held, b.lots[0].count = jobs-paid, b.held-paid, b.lots[0].count-paid; b.lots[0].count == 0 {
+			b.lots = kernel.DropFirst(b.lots)
+		}
+	}
+	b.returned -= int64(jobs)
+}
+
+// Want says that claims wait for so many permits. It must be repeated for as long as they do.
+func (l *Leader) Want(key store.BagKey, jobs int) {
+	b := l.byBag[key.Plain()]
+	if b == nil {
+		return
+	}
+	if b.wantedAt = l.Now(); b.asking != nil {
+		return
+	}
+	// A gateway asks for one offer at a time, however many workers it has. So a busy shard asks for as many more as it has just used.
+	ask, sentAt := &command.AskPermits{Space: b.key.Space(), Signature: b.Signature, Jobs: uint64(jobs + b.spent)}, l.Now()
+	b.spent = 0
+	b.asking = l.Links.Call(b.Home, ask, func(a *command.Answer) {
+		b.asking = nil
+		l.receive(b, int(a.Outcome.Count), l.Now()-sentAt-time.Duration(a.Stock)*time.Millisecond)
+	})
+}
+
+// receive takes in permits. Those that were held up would come together with later ones, so they go back, unless the way is always so slow.
+func (l *Leader) receive(b *bag, count int, onTheWay time.Duration) {
+	wasLate := b.wasLate
+	if b.wasLate = onTheWay > permitLife; b.wasLate && !wasLate {
+		b.returned += int64(count)
+		return
+	}
+	b.lots, b.held = append(b.lots, lot{count, l.Now() + permitLife}), b.held+count
+	l.serveCopies(b)
+	l.needs.Permitted()
+}
+
+func (l *Leader) stopAsking(b *bag) {
+	if b.asking != nil {
+		l.Links.Withdraw(b.asking, func(a *command.Answer) { b.returned += int64(a.Outcome.Count) })
+		b.asking = nil
+	}
+}
+
+// AwaitCopy pays for a second copy of a bag's job, which no search picks. It calls done once, at once if the bag has no rate.
+func (l *Leader) AwaitCopy(key store.BagKey, done func(mayStart bool)) {
+	b := l.byBag[key.Plain()]
+	if b == nil {
+		done(true)
+		return
+	}
+	b.copies = append(b.copies, waitingCopy{done, l.Now() + copyWait})
+	l.serveCopies(b)
+}
+
+func (l *Leader) serveCopies(b *bag) {
+	for len(b.copies) > 0 {
+		oldest, mayStart := b.copies[0], l.Left(b.key) > 0
+		if mayStart {
+			l.Spend(b.key, 1)
+		} else if l.Now() < oldest.endAt {
+			l.Want(b.key, len(b.copies))
+			return
+		}
+		b.copies = kernel.DropFirst(b.copies)
+		oldest.done(mayStart)
+	}
+}
+
+func (l *Leader) tickPermits(b *bag) {
+	l.expire(b)
+	if l.serveCopies(b); l.Now()-b.wantedAt > wantedFor {
+		l.stopAsking(b)
+	}
+	if b.returned != 0 {
+		l.Links.Call(b.Home, &command.AskPermits{Space: b.key.Space(), Signature: b.Signature, Returned: b.returned}, nil)
+		b.returned = 0
+	}
+}
