@@ -228,6 +228,7 @@ func (c *Cluster) Tick() {
 	if catalogLeadership := c.catalogLeadership(); catalogLeadership != nil {
 		catalogLeadership.tick()
 		catalogLeadership.tickVersion()
+		catalogLeadership.endDuePauses()
 	}
 }
 

@@ -42,7 +42,9 @@ const Pause, Unpause = "bag.pause", "bag.unpause"
 
 // PauseChange names a space, and some of its bags by an encoded pattern that has no value after its first field.
 type PauseChange struct {
-	Name    string  `json:"name"`
-	Pattern []byte  `json:"pattern"`
-	Version Version `json:"version,omitempty"`
+	Name    string `json:"name"`
+	Pattern []byte `json:"pattern"`
+	// ForMillis, unless it is 0, has a pause end by itself. It needs cluster version 6.
+	ForMillis uint64  `json:"for_ms,omitempty"`
+	Version   Version `json:"version,omitempty"`
 }

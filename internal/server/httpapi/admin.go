@@ -117,7 +117,10 @@ func unpause(x *exchange) error { return x.changePause(admin.Unpause) }
 func (x *exchange) changePause(command string) error {
 	var space admin.Space
 	change := admin.PauseChange{Name: x.r.PathValue("space")}
-	err := x.readBody(wire.OpAdmin, func(m *members) { change.Pattern, change.Version = m.pattern(), m.version() })
+	err := x.readBody(wire.OpAdmin, func(m *members) {
+		change.Pattern, change.Version = m.pattern(), m.version()
+		change.ForMillis = m.number("for_ms", 1, uint64(limits.Delay.Milliseconds()))
+	})
 	if err == nil {
 		err = x.admin(command, change, &space)
 	}

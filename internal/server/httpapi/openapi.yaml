@@ -1027,12 +1027,13 @@ components:
         joins_numbers: {type: boolean, description: "True if tuples that differ only by int against float share a shard."}
         max_bytes: {type: integer, description: "The quota, if there is one."}
         share: {type: integer, description: "Absent, it is 1."}
+        pause_ends_ms: {type: object, additionalProperties: {type: integer}, description: "When those paused patterns end that do so by themselves, in Unix time."}
         bytes: {type: integer, description: "The size of the space's tuples."}
         at_least: {type: boolean, description: "True if some shard's part is missing from bytes."}
         version: {$ref: "#/components/schemas/Version"}
         advice: {type: string, description: "Present in a list while the space is full."}
         paused: {type: array, items: {type: string}, description: "The paused patterns, as text."}
-    PausedBags: {type: object, additionalProperties: false, required: [pattern, version], properties: {pattern: {$ref: "#/components/schemas/Pattern"}, version: {$ref: "#/components/schemas/Version"}}}
+    PausedBags: {type: object, additionalProperties: false, required: [pattern, version], properties: {pattern: {$ref: "#/components/schemas/Pattern"}, version: {$ref: "#/components/schemas/Version"}, for_ms: {type: integer, description: Has a pause end by itself.}}}
     Version: {type: string, description: "As getSpace gives it. A setting is refused with conflict if the same thing may have been set since."}
     Width: {type: string, enum: [auto, ordered, wide]}
     BagSpan:

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,7 +13,16 @@ import (
 )
 
 func newPauseCommand() *cobra.Command {
-	return pauseCommand("pause", "Stop new claims of a bag, and let its running jobs finish", (*shardline.Client).Pause)
+	var cmd *cobra.Command
+	var length time.Duration
+	cmd = pauseCommand("pause", "Stop new claims of a bag, and let its running jobs finish", func(c *shardline.Client, ctx context.Context, p shardline.Pattern) ([]string, error) {
+		if cmd.Flags().Changed("for") {
+			return c.PauseFor(ctx, p, length)
+		}
+		return c.Pause(ctx, p)
+	})
+	cmd.Flags().DurationVar(&length, "for", 0, "end the pause after this `time`, unless it lasts longer already")
+	return cmd
 }
 
 func newUnpauseCommand() *cobra.Command {

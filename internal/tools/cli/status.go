@@ -47,6 +47,8 @@ type tagsReport struct {
 type pauseReport struct {
 	Space   string `json:"space"`
 	Pattern string `json:"pattern"`
+	// EndsMillis is in Unix time, or 0 for a pause that does not end by itself.
+	EndsMillis int64 `json:"ends_ms,omitempty"`
 }
 
 type bagReport struct {
@@ -225,7 +227,7 @@ func (r *statusReport) addBags(bags admin.Bags, spaces []admin.Space) {
 	for _, space := range spaces {
 		names[space.ID] = space.Name
 		for _, pattern := range space.Paused {
-			r.Paused = append(r.Paused, pauseReport{space.Name, pattern})
+			r.Paused = append(r.Paused, pauseReport{space.Name, pattern, space.PauseEnds[pattern]})
 		}
 	}
 	for _, bag := range bags.Bags {

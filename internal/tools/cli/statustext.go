@@ -26,7 +26,11 @@ func (r *statusReport) text(since *statusReport) string {
 	sections = slices.Concat(sections, tagsText(r.Tags, r.Bags), ratesText(r.Bags), billsText(r.Spaces), capsText(r.Bags))
 	var paused []string
 	for _, p := range r.Paused {
-		paused = append(paused, fmt.Sprintf("%s\t%s", p.Space, tupleCell(p.Pattern)))
+		row := fmt.Sprintf("%s\t%s", p.Space, tupleCell(p.Pattern))
+		if p.EndsMillis != 0 {
+			row += fmt.Sprintf(", for another %v", max(time.Until(time.UnixMilli(p.EndsMillis)), 0).Round(time.Second))
+		}
+		paused = append(paused, row)
 	}
 	if paused != nil {
 		sections = append(sections, table("SPACE\tPAUSED", paused))

@@ -582,8 +582,10 @@ class Space:
         await self._run(operations.create_space(name, keys), timeout)
         return created
 
-    async def pause(self, *pattern: object, timeout: float | None = None) -> list[str]:
-        return await self._drive(spaces.change_pause("pause", self.name, pattern, timeout))
+    async def pause(
+        self, *pattern: object, seconds: float | None = None, timeout: float | None = None
+    ) -> list[str]:
+        return await self._drive(spaces.change_pause("pause", self.name, pattern, timeout, seconds))
 
     async def unpause(self, *pattern: object, timeout: float | None = None) -> list[str]:
         return await self._drive(spaces.change_pause("unpause", self.name, pattern, timeout))

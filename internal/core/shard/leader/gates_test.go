@@ -136,6 +136,13 @@ type gateSetting struct {
 	name                                    string
 	apply                                   func(s *catalog.State, bytes int64)
 	isFull, stopsJobs, stopsOffers, hasACap bool
+	// startsOneJob has a claim come between the policy and the command.
+	startsOneJob bool
+}
+
+func jobSignature() tuple.Signature {
+	signature, _ := tuple.MustParsePattern(anyJobTuple).Signature()
+	return signature
 }
 
 var gateSettings = []gateSetting{
@@ -144,6 +151,12 @@ var gateSettings = []gateSetting{
 	{name: "a full quota", isFull: true, apply: func(s *catalog.State, bytes int64) { s.Spaces[0].MaxBytes = bytes }},
 	{name: "far over a quota", isFull: true, stopsJobs: true, apply: func(s *catalog.State, _ int64) { s.Spaces[0].MaxBytes = 1 }},
 	{name: "a pause", stopsJobs: true, stopsOffers: true, apply: func(s *catalog.State, _ int64) { s.Spaces[0].Paused = []string{`("job", ?int, ?int)`} }},
+	{name: "a required tag", stopsJobs: true, apply: func(s *catalog.State, _ int64) {
+		s.Bags = []catalog.Bag{{Space: space, Signature: jobSignature(), RequiredTag: "v2"}}
+	}},
+	{name: "a rate that is used up", stopsJobs: true, stopsOffers: true, startsOneJob: true, apply: func(s *catalog.State, _ int64) {
+		s.Bags = []catalog.Bag{{Space: space, Signature: jobSignature(), Rate: 0.001}}
+	}},
 	{name: "a cap", hasACap: true, apply: func(s *catalog.State, _ int64) {
 		s.Bags = []catalog.Bag{{Space: space, Signature: bagA.Signature, Cap: catalog.Cap{Serial: 1, Keep: 1, Field: 2}}}
 	}},
@@ -191,7 +204,9 @@ func TestEveryCommandMeetsEveryGate(t *testing.T) {
 				before := w.spaceBytes()
 				s.apply(state, before)
 				w.view = topology.NewView(state)
-				w.pass(time.Second)
+				if w.pass(time.Second); s.startsOneJob {
+					require.NotZero(t, w.cross(w.request(&command.Take{Pattern: anyJobTuple, Lease: &copyable})).Outcome.Secret)
+				}
 				answer := w.cross(c)
 
 				if !x.offersJob {

@@ -69,7 +69,7 @@ func (s *State) apply(c *Change) (result Result) {
 		result.Space, result.Err = s.createSpace(*c.Space, s.nextSpaceID(c))
 	case DropSpace, EmptySpace:
 		result.Space, result.Err = s.dropSpace(c.Space.ID, c.Kind == EmptySpace, s.nextSpaceID(c))
-	case SetSpace, Pause, Unpause:
+	case SetSpace, Pause, Unpause, EndPauses:
 		result.Space, result.Err = s.setSpace(c)
 	case SetBag:
 		result.Err = s.choose(*c.Bag)

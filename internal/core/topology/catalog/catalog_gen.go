@@ -385,8 +385,8 @@ func (z *Cap) Msgsize() (s int) {
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(18)
-	var zb0001Mask uint32 /* 18 bits */
+	zb0001Len := uint32(19)
+	var zb0001Mask uint32 /* 19 bits */
 	_ = zb0001Mask
 	if z.Member == nil {
 		zb0001Len--
@@ -444,17 +444,21 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Seen == 0 {
+	if z.Until == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.ClusterVersion == 0 {
+	if z.Seen == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Replicas == 0 {
+	if z.ClusterVersion == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000
+	}
+	if z.Replicas == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -602,16 +606,21 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendString(o, z.Pattern)
 		}
 		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "until"
+			o = append(o, 0xa5, 0x75, 0x6e, 0x74, 0x69, 0x6c)
+			o = msgp.AppendInt64(o, z.Until)
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "seen"
 			o = append(o, 0xa4, 0x73, 0x65, 0x65, 0x6e)
 			o = msgp.AppendUint64(o, z.Seen)
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "version"
 			o = append(o, 0xa7, 0x76, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint32(o, z.ClusterVersion)
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "replicas"
 			o = append(o, 0xa8, 0x72, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x73)
 			o = msgp.AppendInt(o, z.Replicas)
@@ -936,6 +945,12 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Pattern")
 				return
 			}
+		case "until":
+			z.Until, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Until")
+				return
+			}
 		case "seen":
 			z.Seen, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -1014,7 +1029,7 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += msgp.IntSize
 	}
-	s += 8 + msgp.StringPrefixSize + len(z.Pattern) + 5 + msgp.Uint64Size + 8 + msgp.Uint32Size + 9 + msgp.IntSize
+	s += 8 + msgp.StringPrefixSize + len(z.Pattern) + 6 + msgp.Int64Size + 5 + msgp.Uint64Size + 8 + msgp.Uint32Size + 9 + msgp.IntSize
 	return
 }
 
@@ -1724,8 +1739,8 @@ func (z Setting) Msgsize() (s int) {
 func (z *Space) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Width == "" {
 		zb0001Len--
@@ -1746,6 +1761,10 @@ func (z *Space) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Paused == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.PauseEnds == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1791,6 +1810,15 @@ func (z *Space) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Paused)))
 			for za0003 := range z.Paused {
 				o = msgp.AppendString(o, z.Paused[za0003])
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "PauseEnds"
+			o = append(o, 0xa9, 0x50, 0x61, 0x75, 0x73, 0x65, 0x45, 0x6e, 0x64, 0x73)
+			o = msgp.AppendMapHeader(o, uint32(len(z.PauseEnds)))
+			for za0004, za0005 := range z.PauseEnds {
+				o = msgp.AppendString(o, za0004)
+				o = msgp.AppendInt64(o, za0005)
 			}
 		}
 	}
@@ -1898,6 +1926,34 @@ func (z *Space) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "PauseEnds":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PauseEnds")
+				return
+			}
+			if z.PauseEnds == nil {
+				z.PauseEnds = make(map[string]int64, zb0004)
+			} else if len(z.PauseEnds) > 0 {
+				clear(z.PauseEnds)
+			}
+			for zb0004 > 0 {
+				var za0005 int64
+				zb0004--
+				var za0004 string
+				za0004, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PauseEnds")
+					return
+				}
+				za0005, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PauseEnds", za0004)
+					return
+				}
+				z.PauseEnds[za0004] = za0005
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1922,6 +1978,13 @@ func (z *Space) Msgsize() (s int) {
 	s += 6 + msgp.StringPrefixSize + len(z.Width) + 13 + msgp.BoolSize + 9 + msgp.Int64Size + 6 + msgp.IntSize + 7 + msgp.ArrayHeaderSize
 	for za0003 := range z.Paused {
 		s += msgp.StringPrefixSize + len(z.Paused[za0003])
+	}
+	s += 10 + msgp.MapHeaderSize
+	if z.PauseEnds != nil {
+		for za0004, za0005 := range z.PauseEnds {
+			_ = za0005
+			s += msgp.StringPrefixSize + len(za0004) + msgp.Int64Size
+		}
 	}
 	return
 }

@@ -41,6 +41,8 @@ const (
 	DecideCap
 	// SetReplicas has every group change to Replicas voters. It needs version 6.
 	SetReplicas
+	// EndPauses ends the pauses of the space named Space.Name that last no longer than Until. It needs version 6.
+	EndPauses
 )
 
 // Change is one command to the catalog.
@@ -64,6 +66,8 @@ type Change struct {
 	MaxBytes *int64 `msg:"max_bytes,omitempty"`
 	Share    *int   `msg:"share,omitempty"`
 	Pattern  string `msg:"pattern,omitempty"`
+	// Until is in Unix milliseconds. A Pause without it lasts until an Unpause. It needs version 6.
+	Until int64 `msg:"until,omitempty"`
 	// Seen is the admin.Version of a choice. Only the catalog's leader reads it. It needs version 6.
 	Seen uint64 `msg:"seen,omitempty"`
 

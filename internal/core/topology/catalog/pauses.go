@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -43,13 +44,57 @@ func (s *State) changePauses(space *Space, c *Change) *errcode.Error {
 		bags := PausedBags(PausedPattern(c.Pattern))
 		bags.JoinsNumbers = s.ClusterVersion >= wire.Version5 // An old log must give what it gave.
 		return space.unpause(bags)
-	case c.Kind != Pause || slices.Contains(space.Paused, c.Pattern):
+	case c.Kind == EndPauses:
+		space.keepPauses(slices.DeleteFunc(slices.Clone(space.Paused), func(text string) bool { return space.pauseEndsBy(text, c.Until) }))
+		return nil
+	case c.Kind != Pause:
+		return nil
+	case slices.Contains(space.Paused, c.Pattern):
+		// A pause is never shortened, so that a job which pauses its bag for a while cannot end an operator's pause.
+		if c.Until == 0 || space.pauseEndsBy(c.Pattern, c.Until) {
+			space.setPauseEnd(c.Pattern, c.Until)
+		}
 		return nil
 	case len(space.Paused) >= limits.SpacePauses:
 		return errcode.New(errcode.TooLarge, "at most %d patterns of a space can be paused", limits.SpacePauses)
 	}
 	space.Paused = append(slices.Clip(space.Paused), c.Pattern)
+	if c.Until != 0 {
+		space.setPauseEnd(c.Pattern, c.Until)
+		return s.roomFor(2 * len(c.Pattern))
+	}
 	return s.roomFor(len(c.Pattern))
+}
+
+func (space *Space) pauseEndsBy(text string, unixMillis int64) bool {
+	end, isTimed := space.PauseEnds[text]
+	return isTimed && end <= unixMillis
+}
+
+// HasDuePause reports whether an EndPauses with this Until would end one.
+func (space *Space) HasDuePause(unixMillis int64) bool {
+	return len(space.PauseEnds) > 0 && slices.ContainsFunc(space.Paused, func(text string) bool { return space.pauseEndsBy(text, unixMillis) })
+}
+
+// setPauseEnd replaces the map, which earlier versions share. With 0, the pause has no end.
+func (space *Space) setPauseEnd(text string, until int64) {
+	ends := map[string]int64{}
+	maps.Copy(ends, space.PauseEnds)
+	if ends[text] = until; until == 0 {
+		delete(ends, text)
+	}
+	if space.PauseEnds = ends; len(ends) == 0 {
+		space.PauseEnds = nil
+	}
+}
+
+func (space *Space) keepPauses(left []string) {
+	for _, text := range space.Paused {
+		if !slices.Contains(left, text) {
+			space.setPauseEnd(text, 0)
+		}
+	}
+	space.Paused = left
 }
 
 // unpause ends the pauses that a pattern covers. It refuses a pattern that only meets a part of one.
@@ -59,6 +104,6 @@ func (space *Space) unpause(bags tuple.BagSet) *errcode.Error {
 	if wider >= 0 && len(left) == len(space.Paused) {
 		return errcode.New(errcode.Invalid, "a pause ends as a whole; unpause %s", left[wider])
 	}
-	space.Paused = left
+	space.keepPauses(left)
 	return nil
 }

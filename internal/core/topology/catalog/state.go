@@ -97,14 +97,15 @@ type Space struct {
 	Name string
 	Keys map[string]int
 	// Width is empty in the spaces of cluster versions before 4.
-	Width        string        `msg:",omitempty"`
-	JoinsNumbers bool          `msg:",omitempty"`
-	MaxBytes     int64         `msg:",omitempty"`
-	Share        int           `msg:",omitempty"`
-	Paused       []string      `msg:",omitempty"`
-	Bytes        *int64        `msg:"-"`
-	AtLeast      bool          `msg:"-"`
-	Version      admin.Version `msg:"-"`
+	Width        string           `msg:",omitempty"`
+	JoinsNumbers bool             `msg:",omitempty"`
+	MaxBytes     int64            `msg:",omitempty"`
+	Share        int              `msg:",omitempty"`
+	Paused       []string         `msg:",omitempty"`
+	PauseEnds    map[string]int64 `msg:",omitempty"`
+	Bytes        *int64           `msg:"-"`
+	AtLeast      bool             `msg:"-"`
+	Version      admin.Version    `msg:"-"`
 }
 
 // Setting is admin.Setting as it is stored.

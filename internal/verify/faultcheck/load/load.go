@@ -86,6 +86,7 @@ var workloads = map[string]workload{
 	"values":     startValues,
 	"saves":      startSaves,
 	"pauses":     startPauses,
+	"rates":      startRates,
 	"copies":     startSecondCopies,
 	"renewals":   startRenewals,
 }

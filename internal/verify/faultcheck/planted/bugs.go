@@ -39,6 +39,7 @@ var Bugs = slices.Concat(
 	spanBugs,
 	startBugs,
 	steeringBugs,
+	rateBugs,
 	renewalBugs,
 	repairBugs,
 	saveBugs,

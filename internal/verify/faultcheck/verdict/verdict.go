@@ -31,6 +31,8 @@ const (
 	NotEarly     Promise = "never-early"
 	WithinQuota  Promise = "within-quota"
 	StaysPaused  Promise = "stays-paused"
+	WithinRate   Promise = "within-rate"
+	RightTag     Promise = "right-tag"
 	Live         Promise = "live"
 	NoLeftovers  Promise = "nothing-stranded"
 	Repairs      Promise = "repairs-itself"

@@ -7,7 +7,7 @@ from operator import index
 from typing import Any, NamedTuple
 
 from .._transport.call import Call, Steps
-from ..errors import Invalid
+from ..errors import Invalid, VersionMismatch
 from .fields import encode_pattern
 from .operations import Fields, admin
 from .versions import set_with_version
@@ -44,12 +44,23 @@ def usage() -> Call[dict[str, SpaceInfo]]:
 
 
 def change_pause(
-    command: str, name: str, pattern: Fields, timeout: float | None
+    command: str, name: str, pattern: Fields, timeout: float | None, seconds: float | None = None
 ) -> Steps[list[str]]:
-    body = {"name": name, "pattern": b2a_base64(encode_pattern(pattern), newline=False).decode()}
-    space = yield from set_with_version(
-        name, lambda version: admin(f"bag.{command}", body | {"version": version}), timeout
-    )
+    body: dict[str, object] = {
+        "name": name,
+        "pattern": b2a_base64(encode_pattern(pattern), newline=False).decode(),
+    }
+    if seconds is not None:
+        if not isinstance(seconds, int | float) or not 0 < seconds < 1e15:
+            raise Invalid(f"seconds must be a number above 0, not {seconds!r}")
+        body["for_ms"] = max(round(seconds * 1000), 1)
+
+    def setting(version: str | None) -> Call[Any]:
+        if version is None and seconds is not None:  # Release 0.5 would pause the bag for good.
+            raise VersionMismatch("a pause can end by itself once every node runs release 0.6")
+        return admin(f"bag.{command}", body | {"version": version})
+
+    space = yield from set_with_version(name, setting, timeout)
     return list(space.get("paused", ()))
 
 
