@@ -19,7 +19,7 @@ def test_a_rate_holds_claims_back_until_it_is_lifted(space, program, shardline_c
     space.claim(*JOB, timeout=20).finish()
     with pytest.raises(shardline.Timeout):
         space.claim(*JOB, timeout=1)
-    assert space.inp(*JOB) is not None
+    assert space.try_take(*JOB) is not None
     assert space.set_bag(*JOB, rate="none").rate is None
     space.claim(*JOB, timeout=20).finish()
 
