@@ -25,8 +25,8 @@ type chain struct {
 	started time.Duration
 	// lost is what the running job has entered in the loop's spread.
 	lost int
-	// wasLate is set if the last job went back for its rate; see paced.go.
-	wasLate bool
+	// wasPaced is set if the last job came under a rate, and wasLate if it went back for that; see paced.go.
+	wasPaced, wasLate bool
 	// verdict is on the last job, and fault is the loop's error.
 	verdict health.Verdict
 	fault   error
@@ -90,7 +90,7 @@ func (c *chain) restart() bool {
 	if c.turn == nil && !c.prepare(c.slot) || c.turn != nil && !c.awaitTurn(c.turn.Turn) || !c.crew.awaitOpen(c.claiming) {
 		return false
 	}
-	if c.ahead != nil && !c.storesInSlot() {
+	if c.ahead != nil && !c.storesInSlot() && !c.wasPaced { // Under a rate, the pipeline's requests would only be refused first.
 		c.job = c.ahead.next(c.slot)
 	} else if claims := c.claimUpTo(c.claiming, 1); len(claims) > 0 {
 		c.job = &claims[0]
@@ -138,7 +138,7 @@ func (c *chain) makeReady() bool {
 	if len(c.readPatterns) > 0 && (c.slot.hasFedReads || c.slot.missingReads(c.job, clock()) != 0) {
 		err = c.beforeAged(c.readInSlot)
 	}
-	if err == nil && c.hasMissedItsTurn(c.job) {
+	if c.wasPaced = c.job.IsPaced; err == nil && c.hasMissedItsTurn(c.job) {
 		c.spread.Leave(c.job.Losses)
 		c.fault = c.returnUnstarted(c.job)
 		return false
