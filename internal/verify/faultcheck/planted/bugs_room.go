@@ -26,7 +26,7 @@ var roomBugs = []Bug{
 	},
 	{
 		Name:  "claims-go-to-full-shards",
-		edits: []edit{{leaderDir + "match/urgency.go", "{ return l.DiskFull(l.Shard) }", "{ return false }"}},
+		edits: []edit{{leaderDir + "match/urgency.go", "{ return l.DiskFull(l.Shard) || ", "{ return "}},
 		test:  goTest{simulation, "TestClaimsAvoidShardsThatCannotStoreTheirResults", "claims go to full shards"},
 	},
 }
