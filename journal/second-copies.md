@@ -82,7 +82,7 @@ The simulation also found [a claim whose loss was never told](bugs/2390-dead-kee
 ## The last twenty jobs
 
 On [separate machines](where-the-time-goes.md), about twenty jobs held a million slots for 50 to 70 s, and a better choice of workers did not help. The model could not show that: with 200,000 slots and the table's lengths, it ends after 0.98 longest jobs. It has one shard.
-A real run on 64 shards, with every run of its last ten jobs printed, showed why. Nine had been on slow machines, and had waited for their first copy until they were late.
+A real run on 64 shards, with every run of its last ten jobs printed, showed why. That run was overloaded. Nine had been on slow machines, and had waited for their first copy until they were late.
 
 | Cause | Now |
 |---|---|
@@ -90,7 +90,7 @@ A real run on 64 shards, with every run of its last ten jobs printed, showed why
 | A copy was replaced after one and a half late ages, whether it was on a sick machine or merely long. | If the holder is slow, and has lost another job to a later run, **the holder** is replaced, after a quarter of a late age. An eighth took one campaign of the model to 1.01% of needless copies, past its mark. That covers both cases, and stops no healthy run. |
 | Every gateway walked all claims, and gave up on a walk after a second. | Gateways share one walk for each pattern, after which the shard rests for 8 µs a claim. Meanwhile they get its findings at once, with the listed jobs looked at anew (`leader/surveys`). |
 
-A shard of 700,000 claims so finds a new straggler up to 6 s later than it could. The late age is still pushed out by sick machines.
+With 200,000 slots and a longest job of 14 s, [the end fell from 21.1 to 14.8 s](dealing-jobs.md#measurements), in a build that waited an eighth and also dealt jobs out. A shard of 700,000 claims so finds a new straggler up to 6 s later than it could. The late age is still pushed out by sick machines.
 
 ## Left out
 
