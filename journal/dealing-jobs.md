@@ -4,7 +4,7 @@
 
 A campaign is loaded before its workers come, and a bag widens only at a million tuples. So [its home gets most claims, saves and finishes](where-the-time-goes.md), and breaks first.
 
-**That is not cured.** [A patch](dealing-jobs.patch) moves the waiting jobs, and passes its tests. It was **not adopted,** since it weakens a guarantee and has shown no gain yet.
+**That is not cured.** [A patch](dealing-jobs.patch) on 99a0a51f moves the waiting jobs, and passes its tests. It was **not adopted,** since it weakens a guarantee and has shown no gain yet.
 
 ## Options
 
