@@ -55,6 +55,17 @@ func TestHandshakesKeepToTheirShareOfTheCores(t *testing.T) {
 	}
 }
 
+func TestThePaceOfHandshakesGrowsWithTheCores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pace, began := &handshakePace{cores: func() float64 { return testCores }}, time.Now()
+		for range 10_000 * testCores / 3 { // Ten seconds of a third of the cores, of which two were saved up.
+			pace.wait(t.Context())
+			pace.charge(time.Millisecond)
+		}
+		require.InDelta(t, 8, time.Since(began).Seconds(), 0.1)
+	})
+}
+
 func TestAPauseDuringAHandshakeDelaysNoLaterOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pace, began := &handshakePace{cores: func() float64 { return 1 }}, time.Now()

@@ -100,7 +100,7 @@ func TestBulkRecordsThatKeepBeingReplacedAreSeldomCopiedAndLeaveNothing(t *testi
 	r := memoryRig(t, 256<<20)
 	shards, live := r.replaceBulk(4)
 	total := r.engine.disk.db.Metrics().Total()
-	require.Less(t, total.TableBytesCompacted, total.TableBytesIngested/2)
+	require.Less(t, total.TableBytesCompacted, total.TableBytesIngested/3)
 	require.Eventually(t, func() bool { return r.tableBytes() < total.TableBytesIngested*2/3 }, time.Minute, time.Millisecond, "the old rounds are kept")
 
 	for i, s := range shards {
@@ -112,4 +112,35 @@ func TestBulkRecordsThatKeepBeingReplacedAreSeldomCopiedAndLeaveNothing(t *testi
 	r.pass(onceIdle + 3*upkeepTicks)
 	require.Zero(t, r.storedKeys(kindBulk))
 	require.Eventually(t, func() bool { return r.tableBytes() < 2*leastSweepBytes }, time.Minute, time.Millisecond)
+}
+
+// Small states are replaced only roughly in order, so no table is freed whole. Their disk must not grow while they go on.
+func TestSmallBulkRecordsThatKeepBeingReplacedDoNotPileUp(t *testing.T) {
+	const groups, records, steps, rounds = 4, 4000, 8, 5
+	r, random := memoryRig(t, 256<<20), rand.NewChaCha8([32]byte{})
+	shards, live := make([]*Shard, groups), make([][]uint64, groups)
+	for i := range shards {
+		var err error
+		shards[i], err = r.engine.Shard(10 + uint32(i))
+		require.NoError(t, err)
+	}
+	for step := range rounds * steps {
+		for i, s := range shards {
+			for range records / steps {
+				if step >= steps {
+					early := int(random.Uint64() % 100)
+					s.FreeBulk(1, live[i][early])
+					live[i] = slices.Delete(live[i], early, early+1)
+				}
+				record := make([]byte, 1000)
+				_, _ = random.Read(record)
+				live[i] = append(live[i], s.AppendBulk(1, record))
+			}
+		}
+		r.saveShards(shards)
+		r.pass(onceIdle / steps)
+	}
+	total := r.engine.disk.db.Metrics().Total()
+	require.Less(t, total.TableBytesCompacted, total.TableBytesIngested*2/3)
+	require.Eventually(t, func() bool { return r.tableBytes() < total.TableBytesIngested/2 }, time.Minute, time.Millisecond, "the old rounds are kept")
 }

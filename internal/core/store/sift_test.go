@@ -51,9 +51,9 @@ func TestAnOrderSparesBlocksThatHaveOnlyNaNBesideOtherValues(t *testing.T) {
 	require.Zero(t, r.engine.coldReads)
 	seqs, cost := r.find(k, rare)
 	require.Len(t, seqs, siftedTuples/rareGap)
-	require.Less(t, cost, siftedTuples/3)
+	require.Less(t, cost, 10*len(seqs))
 	_, cost = r.find(k, pattern("r", tuple.Int, tuple.Where(tuple.Float).Gt(1)))
-	require.Less(t, cost, siftedTuples/20)
+	require.Less(t, cost, 10)
 }
 
 func TestAMatchThatWasTakenAndSavedAfterSiftingIsNotFound(t *testing.T) {

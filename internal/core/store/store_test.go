@@ -198,15 +198,17 @@ func TestSmallBagIsIndexedOnTheLoop(t *testing.T) {
 	r := memoryRig(t, DefaultMemoryBytes)
 	k, patterns := r.fillCounters(3000)
 	for round := range 3 {
+		total := 0
 		for i, p := range patterns {
 			seqs, cost := r.find(k, p)
 			require.Len(t, seqs, 1)
-			if round > 0 {
-				require.Less(t, cost, 4*freshTuples)
+			if total += cost; round > 0 {
+				require.Less(t, cost, 128, "a search indexes only a few new tuples")
 			}
 			r.shard.Remove(k, seqs[0], seqs[0]+1, nil)
 			r.shard.Append(k, 1, encode("counter", i, round))
 		}
+		require.Less(t, total/len(patterns), 40)
 	}
 }
 

@@ -1,7 +1,6 @@
 package take
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,7 +30,8 @@ func TestAFarShardRestsOnlyWhileOthersEmptyItAndTheNearOneYields(t *testing.T) {
 		p.endRests()
 	}
 	takeFromAll()
-	require.Equal(t, []*source{untended}, slices.Concat(p.stocked, p.collection.behind))
+	require.Equal(t, []*source{untended}, p.collection.behind)
+	require.Equal(t, []*source{tended}, p.collection.resting)
 
 	node.Time += restTime
 	collector.noteYield(0, 1, 0)
@@ -39,6 +39,7 @@ func TestAFarShardRestsOnlyWhileOthersEmptyItAndTheNearOneYields(t *testing.T) {
 	require.Contains(t, p.stocked, tended, "no rest lasts longer than restTime")
 
 	takeFromAll()
+	require.Equal(t, []*source{tended}, p.collection.resting)
 	require.NotContains(t, p.stocked, tended)
 	node.Time += flowGap
 	p.endRests()
