@@ -47,3 +47,23 @@ The fault check's `backups` now adds to one history, and checks its files, but r
 
 - **A restore on all nodes at once.** One node still imports everything, and the others copy from it.
 - Passing over old large values unread. Pebble reads a value with its key, so each backup reads them all.
+
+## Measured
+
+`bench/backups.sh`, with three nodes, 64 shards, the command and the load on three cores of a crowded machine. The backups went to a local folder. Each row is one run, or the range of three.
+
+| Results | Backup | Sent | Seconds | CPU seconds, nodes and command |
+|---|---|--:|--:|--:|
+| 100 million, first build | The first | 2,274 MB | 13.7 | 24.9 |
+| | Unchanged | 0.3 MB | 1.8 | 2.9 |
+| | After a million more | 24 MB, or 1.05% | 2.0–2.3 | 3.4–3.8 |
+| 60 million, with fewer chunks | The first | 1,364 MB | 26.0 | 20.2 |
+| | Unchanged | 0.3 MB | 1.4 | 1.1 |
+| | After a million more | 24 MB, or 1.7% | 2.0 | 1.5–1.8 |
+
+The first build counted old blocks in full towards a chunk's size, so it made a round trip for each megabyte that it did not send. Now they count a 64th. Even so, 3.8 s is 2.1% of three cores' minute.
+
+The campaign ran only beside the 60 million, for 20 s at a time, with a backup every 10 s. It did 3,119 and 3,159 jobs a second, against 3,118 and 3,016 without, and each instant sent 0.6 to 6.7 MB.
+A compiler shared the cores, and the same campaign had done 8,600 earlier. So these runs show no cost, but could not show one of 5%. A restore of the last instant took 28 s, and had all 63 million results by count.
+
+Not measured: a bucket, a real network, a million claims, and many large values.
