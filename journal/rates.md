@@ -19,6 +19,23 @@ None of the rejected options was built. Those with a variant fail in `models/rat
 | Who ends a pause? | The catalog's leader, by its calendar clock | Each shard by itself would disagree with `status` and with the gateways. |
 | A timed pause meets another. | The later end wins, so pauses commute. | The last one wins. A job's pause would then end an operator's. |
 
+## Figures
+
+Fewest and most starts in any 10 s, from `TestARateBoundsTheStartsOfEveryKindOfLoop`. The nodes, the workers and other tests shared three cores of an overloaded machine.
+
+| Loop, on a narrow and a wide bag | 20/s | 1,000/s |
+|---|--:|--:|
+| 32 slots, supplied by the loop's pipeline | 185 to 205, with the batches | 1,829 to 3,453 |
+| 32 slots, each claiming for itself, which was kept | 197 to 202 | 4,374 to 7,659 |
+| Two slots with batches | 185 to 205, with the first row | 9,240 to 10,227 |
+
+What holds single jobs below 1,000/s has not been measured.
+
+## Open
+
+- **Bug 2700.** In seed 32 of `sim.TestRatesAndTags`, a pause of 0.3 s is still in force at the end. The seed has not been replayed. The likely cause is that `parsePause` sets the end by the asking node's calendar and `endDuePauses` judges it by the leader's, while the simulation jumps clocks. A fix would store the length, and have the catalog's leader time it on its monotonic clock.
+- **The simulation misses its planted bug** `each-shard-has-the-whole-rate`. Its wide bag may have jobs only on its home, so it may not test permits across shards at all. The fault check catches `claim-keeps-its-permit` and `any-tag-gets-a-job`. The other two planted bugs have not been run.
+
 ## Limits
 
 - Where a claim takes over 0.25 s, as between continents, each is paid for twice or more, so the rate is not reached.
