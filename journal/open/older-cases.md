@@ -1,0 +1,69 @@
+# The cases of earlier bugs on 0.6
+
+There are 537 behind `../shared/bugs/run fixed`. **364 were run, and 173 were not.** None showed a loss, a wrong answer or another regression, but 15 gave no verdict.
+
+The program was that of 2ea2cdf1, so it lacks continuous backups, rates, the fix of 2520 and the last fixes of token rotation. Python's library and the Go cases came from the checkout, which moved on twice. Up to 18 cases shared three cores, of which the host took up to a third, and each wants four.
+
+| Kind | Cases | Passed at once | Failed at first | Not run |
+|---|--:|--:|--:|--:|
+| Losses and wrong answers | 266 | 247, four of them vacuously | 18 | 1 |
+| Ways in without the right | 15 | 15 | 0 | 0 |
+| Crashes and hangs | 175 | 64 | 20 | 91 |
+| Other promises | 63 | 0 | 0 | 63 |
+| `cases/load` | 18 | 0 | 0 | 18 |
+
+The three long cases and 13 of the 14 in Go are among those that passed.
+
+## To go on
+
+Copy `../shared/bugs` and `../shared/cases`, and apply [the patch of their libraries](ids-and-versions-for-older-cases.patch) and [that of the cases below](amended-older-cases.patch). Nobody else has read the second.
+On idle cores, run the 15 without a verdict, and then [those that were not run](older-cases-not-run.txt). Four of those need a release before 0.5, from which no upgrade starts any more. One of them is the only loss or wrong answer in the list, `python_cancel_skips_delayed_after_upgrade`.
+
+## No verdict
+
+These missed a time limit on starved cores. **They do not count as passed.**
+
+| Bug | Kind | Case | What was seen |
+|--:|---|---|---|
+| 916 | Wrong answer | `large_bag_passes_over_urgent_jobs` | Claims got the urgent jobs first. The half with `in` did not end. |
+| 968 | Loss | `large_parquet_export_is_unreadable` | It was still writing its 21 GB. |
+| 96 | Loss | `large_ledger_is_never_copied` | It had not reached its fault. |
+| 97 | Loss | `revocation_loses_won_takes` | The tenth round of ten did not end. Its takes over HTTP have no ID, so that half is vacuous. `TestRevokingATokenLosesNoTuple` covers the bug. |
+| 972 | Wrong answer | `wait_ends_while_a_load_opens_its_files` | `status` did not list the load within 100 s. In a run without that step, `wait` rightly exited with 3. |
+| | Loss | `silent/cli_in_loses_tuple_on_hangup` | Its idle connection was closed before it counted. With a new connection, it did not end in 420 s. |
+| 135 | Hang | `printing_thread_hangs_work` | It said that one of four children hung, with most jobs left. **Run this first,** since starvation is only the likely cause. |
+| 1001 | Hang | `jobs_with_values_deadlock` | Two thirds of its puts were done after 300 s, and none in the last 24 s, beside a stalling disk. |
+| 1029 | Hang | `parallel_puts_never_end` | 39 of 48 puts had ended. |
+| 152 | Hang | `zombies_stop_container_worker` | It did 55 of 1,000 jobs in 60 s. Its slot is alone, so it will need `--ahead`. |
+| 66 | Hang | `worker_loops_stall_on_a_dead_shard` | Its cluster did not form in 30 s. |
+| 12, 134, 138, 1011 | Hang | `waiting_replica_pins_the_log`, `unlimited_stack_crashes_jobs`, `two_loops_crash_on_old_python`, `frozen_zone_stalls_new_clients` | They timed out. |
+
+## Missed a time limit, and passed beside fewer cases
+
+Each failed once and passed once, unchanged: `rival_moves_move_tuples_many_times`, `blocked_wide_update_starves`, `polars_hangs_children`, `work_child_never_exits`, `work_child_hangs_beside_tls_thread`, `nan_result_stops_every_persistent_worker`, `dropping_parked_jobs_stops_healthy_workers` and `client_trapped_by_slow_node`.
+In the second, an add was passed over while its match was stored 15 times. So on slow cores a wide update's turn is a matter of chance.
+
+## Outdated by a rule
+
+| Case | Rule | As strict |
+|---|---|---|
+| `other_pipe_ends_wait_for_paused_load`, `wait_ends_during_unnamed_pipe_load`, `abandon_ends_wait_for_a_running_load` | [A lone slot stores first](../order-of-results.md) | The same with `--ahead`, which pass. The second first missed its limit once more. The third's failure may have been starvation alone. |
+| `lone_worker_parks_the_campaign` | The same | With `--ahead` it twice missed its 220 s. A run that showed its progress and had a longer limit took 91 s, and parked nothing. |
+| `other_cluster_ends_workers` | The same | With `--ahead`, Python's worker once ended with `Unauthorized`. A client that has never connected is meant to, and the case gave it 2 s. It now waits for the first results, and passes. |
+| `background_process_parks_a_finished_job` | The worker asks | The same with `--background kill`, which passes, and `TestABackgroundProcessThatKeepsTheOutputOpen` |
+| `late_worker_of_a_finished_target_fails` | A narrow pattern needs `--allow-empty` | `TestWait/part`. The case passes with the flag. |
+| `balancer_delivers_takes_after_hang_up` and `other_tokens_evict_a_put_back`, which missed time limits too | [An HTTP take needs an ID](../http-takes.md) | `TestHTTPRequestsOfANodeThatHasGoneLoseNothing`, `TestARepeatRecoversATupleBehindASilentBalancer`, `TestHangUpsThatRaceWithOutsLoseNoTuple` |
+| `planned_stop_loses_http_takes`, `kill_loses_tuples_written_later`, `balancer_feeds_dead_callers` and `hang_up_after_extra_bytes_loses_tuple`, which pass vacuously | The same | The same |
+| `follow_above_1000_starts_no_worker`, `follow_as_a_slurm_job_starts_no_worker` | `shardline follow` replaces `follow.sh` | `TestSlurm/follow-grows-and-shrinks`. It submits no array and reads no file beside itself, which were the two causes. |
+
+`wide_rdp_waits_for_its_home` fails at its `inp`, before it reaches the `rdp`. That is the open bug 1009, **which every take over HTTP now meets,** because each has an ID.
+
+## Faults of the cases
+
+All three pass with the patch.
+
+| Case | Fault |
+|---|---|
+| `work_ends_wrongly` | It waited for a finished job to come back, as has long been known. |
+| `stopped_script_stores_result` | A thread ended while it read `/proc`. |
+| `two_bad_bits_stop_every_shard` | A compaction removed a table while it searched them. |
