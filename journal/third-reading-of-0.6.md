@@ -1,6 +1,6 @@
 # A third reading of 0.6
 
-Someone who wrote none of the code read every test, assertion, workload, audit and planted bug that was changed or deleted from b61b6347 to LAST. [The cases of earlier bugs](open/older-cases.md) were run meanwhile.
+Someone who wrote none of the code read every test, assertion, workload, audit and planted bug that was changed or deleted from b61b6347 to bb12280a. [The cases of earlier bugs](open/older-cases.md) were run meanwhile.
 No change hid a loss or a wrong answer. Five tests were made stricter, and nobody else has read that. One audit is weaker, and follows a weaker guarantee.
 
 ## Made stricter
@@ -38,7 +38,7 @@ The product was not at fault. Both earlier forms were put back on 2ea2cdf1.
 | `longestGathering` | A renewed loop's period may be a lease, where the manual says a term less two leads. That is about 2% loose. The bound stays raised after a recall, and nothing changes for a loop that was never renewed. |
 | The tests of the beat | They went with it. `demand_test.go` keeps every row, and asserts the gap. |
 | The tests of `follow.sh`, Slurm and Kubernetes | The real Slurm replaces stand-ins, and also checks each result. The pods' test only gained a zone. A `KillWait` of an hour is stricter, since a step that hangs now fails its case. They were read and not run. They skip without root, even in CI. |
-| "A library that needs a module from a folder" | The old program is still there under a new name, and must be refused, as the changelog says. The new one must agree in every way. Six tests replace the case of 2500. |
+| "A library that needs a module from a folder" | The old program is still there under a new name, and must be refused, as the changelog says. The new one must agree in every way. New tests in `test_imports.py` replace the case of 2500. |
 | `TestThePageHasAdviceForEveryCause` | It compares the whole text, and counts only advice that is visible. |
 | `TestOpenJobsAreThoseThatAreNotParked` | It follows the rule, and holds both a marker and another note. |
 | `TestAShardSaysWhatAWaitsClientNeedNotCount` | It masks the new bit, which has a test of its own. |

@@ -2,7 +2,7 @@
 
 There are 537 behind `../shared/bugs/run fixed`. **364 were run, and 173 were not.** None showed a loss, a wrong answer or another regression, but 15 gave no verdict.
 
-The program was that of 2ea2cdf1, so it lacks continuous backups, rates, the fix of 2520 and the last fixes of token rotation. Python's library and the Go cases came from the checkout, which moved on twice. Up to 18 cases shared three cores, of which the host took up to a third, and each wants four.
+The program was that of 2ea2cdf1, so it lacks continuous backups, rates, the fix of 2520 and the last fixes of token rotation. Python's library and the Go cases came from the checkout, which moved on twice. About 15 cases at a time shared three cores, of which the host took up to a third, and each wants four.
 
 | Kind | Cases | Passed at once | Failed at first | Not run |
 |---|--:|--:|--:|--:|
