@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
@@ -26,11 +27,18 @@ func (t *Taker) Repeat(ctx context.Context, dir string, every time.Duration, sto
 		return fmt.Errorf("continuous backups need cluster version 6, and this cluster has %d; upgrade its nodes", version)
 	}
 	t.every = every
+	var searching sync.WaitGroup
+	defer searching.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	for hasWorked := false; ; {
 		next := time.Now().Add(every)
 		m, err := t.Take(ctx, dir)
 		switch _, isFinal := errors.AsType[refusal](err); {
 		case err == nil:
+			if !hasWorked {
+				searching.Go(func() { t.keepFindingDamage(ctx, dir) })
+			}
 			hasWorked = true
 			stored(m)
 		case ctx.Err() != nil:

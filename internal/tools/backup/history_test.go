@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"context"
 	cryptorand "crypto/rand"
 	"fmt"
 	"io/fs"
@@ -198,4 +199,39 @@ func TestAnInstantDoesNotBuildOnAnotherHistory(t *testing.T) {
 	}
 	add(t, newTaker(t, cluster.Addrs()...), dir)
 	requireScores(t, restore(t, dir, 1), shared)
+}
+
+func TestAnInstantDoesNotBuildOnADamagedLayer(t *testing.T) {
+	t.Parallel()
+	cluster, dir := clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 1}), t.TempDir()
+	scores := writeScores(t, connect(t, cluster), 100_000)
+	taker, warnings := newTaker(t, cluster.Addrs()...), 0
+	taker.Warn = func(err error) {
+		require.ErrorIs(t, err, backup.ErrDamaged)
+		warnings++
+	}
+	buildOnAndDamage := func() {
+		path := filepath.Join(instantFolder(t, dir), "shard-0000")
+		require.Len(t, add(t, taker, dir).Shards[0].Earlier, 1)
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		content[len(content)/2] ^= 1
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	}
+	add(t, taker, dir)
+	buildOnAndDamage()
+	add(t, taker, dir)
+	requireScores(t, restore(t, dir, 1), scores)
+	require.Equal(t, 1, warnings)
+
+	buildOnAndDamage()
+	ctx, stop := context.WithCancel(bounded(t))
+	defer stop()
+	require.NoError(t, taker.Repeat(ctx, dir, time.Second, func(m *backup.Manifest) {
+		if len(m.Shards[0].Earlier) == 0 {
+			stop()
+		}
+	}))
+	requireScores(t, restore(t, dir, 1), scores)
+	require.Equal(t, 2, warnings)
 }

@@ -49,12 +49,14 @@ type Taker struct {
 	Progress func(bytes int)
 	// StartingOver is told why what was copied so far is of no use.
 	StartingOver func(cause error)
-	// Warn, unless it is nil, is told of failures that do not end the command.
+	// Warn, unless it is nil, is told of failures that do not end the command, perhaps from two goroutines.
 	Warn func(error)
 	// Keep is how far back the history must reach. Zero keeps all of it.
 	Keep time.Duration
 	// every is set by Repeat.
 	every time.Duration
+	// damaged has the errors of layers, by path.
+	damaged sync.Map
 }
 
 // Take adds an instant to the history in dir, which may also be empty or absent. After an error, the earlier instants are as they were.
@@ -64,6 +66,9 @@ func (t *Taker) Take(ctx context.Context, dir string) (*Manifest, error) {
 		return nil, err
 	}
 	defer h.release()
+	if err := t.avoidDamage(ctx, h); err != nil {
+		return nil, err
+	}
 	for try := 1; ; try++ {
 		m, err := t.try(ctx, h)
 		if err == nil || try == copyTries || ctx.Err() != nil || !passing(err) {
