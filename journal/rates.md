@@ -31,9 +31,12 @@ Fewest and most starts in any 10 s, from `TestARateBoundsTheStartsOfEveryKindOfL
 
 What holds single jobs below 1,000/s has not been measured.
 
+## A pause that did not end (2700)
+
+In seed 32 of `sim.TestRatesAndTags`, a pause of 0.3 s was still in force at the end. The asking node set its end by its own calendar, which the simulation had put far ahead. The catalog now keeps the length too, and its leader also ends a pause once it has seen it for that long on its monotonic clock. Timing only by the length was rejected, since every election would then start a long pause again.
+
 ## Open
 
-- **Bug 2700.** In seed 32 of `sim.TestRatesAndTags`, a pause of 0.3 s is still in force at the end. The seed has not been replayed. The likely cause is that `parsePause` sets the end by the asking node's calendar and `endDuePauses` judges it by the leader's, while the simulation jumps clocks. A fix would store the length, and have the catalog's leader time it on its monotonic clock.
 - **The simulation misses its planted bug** `each-shard-has-the-whole-rate`. Its wide bag may have jobs only on its home, so it may not test permits across shards at all. The fault check catches `claim-keeps-its-permit` and `any-tag-gets-a-job`. The other two planted bugs have not been run.
 
 ## Limits

@@ -5,7 +5,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | Bug | Kind | State |
 |--:|---|---|
 | 2720 to 2723 | Loss, Wrong answer, Other | [Fixed](../breaking-the-speed-work.md) in 0.6 |
-| 2700 | Hang | [Open](../rates.md#open); its case is seed 32 of `sim.TestRatesAndTags` |
+| 2700 | Hang | [Fixed](../rates.md#a-pause-that-did-not-end-2700) in 0.6 |
 | 2480 | Other | [Fixed](../record-of-saves-and-copies.md#what-the-runs-found) in 0.6 |
 | 2460 | Loss | [Open](2460-results-in-a-buffer.md); no fix is known |
 | 2461 | Wrong answer | [Open](2461-torn-write-in-place.md); only refusing writes in place would fix it |

@@ -26,6 +26,8 @@ const (
 // catalogLeadership is the catalog leader's duties: it orders changes, confirms reads, tells
 // every member the news, and plans. It lives for one term, in memory only.
 type catalogLeadership struct {
+	// pausesSeen has when this leader first saw each timed pause.
+	pausesSeen     map[timedPause]time.Duration
 	c              *Cluster
 	catalogReplica *catalogReplica
 	term           uint64

@@ -41,23 +41,12 @@ func (c *Cluster) parsePause(body []byte, change *catalog.Change) (refusal *errc
 	case c.version() < wire.Version6:
 		return wire.ErrNeedsUpgrade
 	default:
-		change.Until = c.env.Wall().UnixMilli() + int64(asked.ForMillis)
+		change.ForMillis = int64(asked.ForMillis)
+		change.Until = c.env.Wall().UnixMilli() + change.ForMillis
 	}
 	change.Space = &catalog.Space{Name: asked.Name}
 	change.Pattern, refusal = catalog.PauseText(asked.Pattern)
 	return cmp.Or(refusal, change.Space.Check())
-}
-
-// endDuePauses has the catalog end the pauses whose time is up. Each shard's leader then follows its node's catalog.
-func (o *catalogLeadership) endDuePauses() {
-	now := o.c.env.Wall().UnixMilli()
-	for i := range o.c.state.Spaces {
-		space := &o.c.state.Spaces[i]
-		isEnding := func(c *catalog.Change) bool { return c.Kind == catalog.EndPauses && c.Space.Name == space.Name }
-		if space.HasDuePause(now) && !o.anyPending(isEnding) {
-			o.enqueue(pendingChange{change: catalog.Change{Kind: catalog.EndPauses, Space: &catalog.Space{Name: space.Name}, Until: now}})
-		}
-	}
 }
 
 // AllowsDrop reports whether this node's catalog lets a shard delete a space. If not, it asks for the latest one.

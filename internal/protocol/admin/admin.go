@@ -60,6 +60,8 @@ type Space struct {
 	Paused []string `json:"paused,omitempty"`
 	// PauseEnds has, for those that end by themselves, when they do, in Unix milliseconds.
 	PauseEnds map[string]int64 `json:"pause_ends_ms,omitempty"`
+	// PauseLengths has how long they were asked to last, in milliseconds.
+	PauseLengths map[string]int64 `json:"pause_lengths_ms,omitempty"`
 	// Bytes is the size of its tuples, if that was asked for. AtLeast says that some shard's part is missing from it.
 	Bytes   *int64 `json:"bytes,omitempty"`
 	AtLeast bool   `json:"at_least,omitempty"`

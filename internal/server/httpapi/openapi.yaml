@@ -1028,6 +1028,7 @@ components:
         max_bytes: {type: integer, description: "The quota, if there is one."}
         share: {type: integer, description: "Absent, it is 1."}
         pause_ends_ms: {type: object, additionalProperties: {type: integer}, description: "When those paused patterns end that do so by themselves, in Unix time."}
+        pause_lengths_ms: {type: object, additionalProperties: {type: integer}, description: How long those were asked to last.}
         bytes: {type: integer, description: "The size of the space's tuples."}
         at_least: {type: boolean, description: "True if some shard's part is missing from bytes."}
         version: {$ref: "#/components/schemas/Version"}

@@ -385,8 +385,8 @@ func (z *Cap) Msgsize() (s int) {
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.Member == nil {
 		zb0001Len--
@@ -448,17 +448,21 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Seen == 0 {
+	if z.ForMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.ClusterVersion == 0 {
+	if z.Seen == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Replicas == 0 {
+	if z.ClusterVersion == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40000
+	}
+	if z.Replicas == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -611,16 +615,21 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendInt64(o, z.Until)
 		}
 		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "ForMillis"
+			o = append(o, 0xa9, 0x46, 0x6f, 0x72, 0x4d, 0x69, 0x6c, 0x6c, 0x69, 0x73)
+			o = msgp.AppendInt64(o, z.ForMillis)
+		}
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "seen"
 			o = append(o, 0xa4, 0x73, 0x65, 0x65, 0x6e)
 			o = msgp.AppendUint64(o, z.Seen)
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "version"
 			o = append(o, 0xa7, 0x76, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint32(o, z.ClusterVersion)
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "replicas"
 			o = append(o, 0xa8, 0x72, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x73)
 			o = msgp.AppendInt(o, z.Replicas)
@@ -951,6 +960,12 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Until")
 				return
 			}
+		case "ForMillis":
+			z.ForMillis, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ForMillis")
+				return
+			}
 		case "seen":
 			z.Seen, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -1029,7 +1044,7 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += msgp.IntSize
 	}
-	s += 8 + msgp.StringPrefixSize + len(z.Pattern) + 6 + msgp.Int64Size + 5 + msgp.Uint64Size + 8 + msgp.Uint32Size + 9 + msgp.IntSize
+	s += 8 + msgp.StringPrefixSize + len(z.Pattern) + 6 + msgp.Int64Size + 10 + msgp.Int64Size + 5 + msgp.Uint64Size + 8 + msgp.Uint32Size + 9 + msgp.IntSize
 	return
 }
 
@@ -1739,8 +1754,8 @@ func (z Setting) Msgsize() (s int) {
 func (z *Space) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Width == "" {
 		zb0001Len--
@@ -1765,6 +1780,10 @@ func (z *Space) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.PauseEnds == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.PauseLengths == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1819,6 +1838,15 @@ func (z *Space) MarshalMsg(b []byte) (o []byte, err error) {
 			for za0004, za0005 := range z.PauseEnds {
 				o = msgp.AppendString(o, za0004)
 				o = msgp.AppendInt64(o, za0005)
+			}
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "PauseLengths"
+			o = append(o, 0xac, 0x50, 0x61, 0x75, 0x73, 0x65, 0x4c, 0x65, 0x6e, 0x67, 0x74, 0x68, 0x73)
+			o = msgp.AppendMapHeader(o, uint32(len(z.PauseLengths)))
+			for za0006, za0007 := range z.PauseLengths {
+				o = msgp.AppendString(o, za0006)
+				o = msgp.AppendInt64(o, za0007)
 			}
 		}
 	}
@@ -1954,6 +1982,34 @@ func (z *Space) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.PauseEnds[za0004] = za0005
 			}
+		case "PauseLengths":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PauseLengths")
+				return
+			}
+			if z.PauseLengths == nil {
+				z.PauseLengths = make(map[string]int64, zb0005)
+			} else if len(z.PauseLengths) > 0 {
+				clear(z.PauseLengths)
+			}
+			for zb0005 > 0 {
+				var za0007 int64
+				zb0005--
+				var za0006 string
+				za0006, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PauseLengths")
+					return
+				}
+				za0007, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PauseLengths", za0006)
+					return
+				}
+				z.PauseLengths[za0006] = za0007
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1984,6 +2040,13 @@ func (z *Space) Msgsize() (s int) {
 		for za0004, za0005 := range z.PauseEnds {
 			_ = za0005
 			s += msgp.StringPrefixSize + len(za0004) + msgp.Int64Size
+		}
+	}
+	s += 13 + msgp.MapHeaderSize
+	if z.PauseLengths != nil {
+		for za0006, za0007 := range z.PauseLengths {
+			_ = za0007
+			s += msgp.StringPrefixSize + len(za0006) + msgp.Int64Size
 		}
 	}
 	return

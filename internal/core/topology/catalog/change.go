@@ -41,7 +41,7 @@ const (
 	DecideCap
 	// SetReplicas has every group change to Replicas voters. It needs version 6.
 	SetReplicas
-	// EndPauses ends the pauses of the space named Space.Name that last no longer than Until. It needs version 6.
+	// EndPauses ends the pause of Pattern in the space named Space.Name, if that lasts no longer than Until. It needs version 6.
 	EndPauses
 )
 
@@ -68,6 +68,8 @@ type Change struct {
 	Pattern  string `msg:"pattern,omitempty"`
 	// Until is in Unix milliseconds. A Pause without it lasts until an Unpause. It needs version 6.
 	Until int64 `msg:"until,omitempty"`
+	// ForMillis is the length of such a pause.
+	ForMillis int64 `msg:",omitempty"`
 	// Seen is the admin.Version of a choice. Only the catalog's leader reads it. It needs version 6.
 	Seen uint64 `msg:"seen,omitempty"`
 

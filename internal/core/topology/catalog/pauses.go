@@ -45,14 +45,14 @@ func (s *State) changePauses(space *Space, c *Change) *errcode.Error {
 		bags.JoinsNumbers = s.ClusterVersion >= wire.Version5 // An old log must give what it gave.
 		return space.unpause(bags)
 	case c.Kind == EndPauses:
-		space.keepPauses(slices.DeleteFunc(slices.Clone(space.Paused), func(text string) bool { return space.pauseEndsBy(text, c.Until) }))
+		space.keepPauses(slices.DeleteFunc(slices.Clone(space.Paused), func(text string) bool { return text == c.Pattern && space.pauseEndsBy(text, c.Until) }))
 		return nil
 	case c.Kind != Pause:
 		return nil
 	case slices.Contains(space.Paused, c.Pattern):
 		// A pause is never shortened, so that a job which pauses its bag for a while cannot end an operator's pause.
 		if c.Until == 0 || space.pauseEndsBy(c.Pattern, c.Until) {
-			space.setPauseEnd(c.Pattern, c.Until)
+			space.setPauseEnd(c.Pattern, c.Until, c.ForMillis)
 		}
 		return nil
 	case len(space.Paused) >= limits.SpacePauses:
@@ -60,8 +60,8 @@ func (s *State) changePauses(space *Space, c *Change) *errcode.Error {
 	}
 	space.Paused = append(slices.Clip(space.Paused), c.Pattern)
 	if c.Until != 0 {
-		space.setPauseEnd(c.Pattern, c.Until)
-		return s.roomFor(2 * len(c.Pattern))
+		space.setPauseEnd(c.Pattern, c.Until, c.ForMillis)
+		return s.roomFor(3 * len(c.Pattern))
 	}
 	return s.roomFor(len(c.Pattern))
 }
@@ -71,27 +71,28 @@ func (space *Space) pauseEndsBy(text string, unixMillis int64) bool {
 	return isTimed && end <= unixMillis
 }
 
-// HasDuePause reports whether an EndPauses with this Until would end one.
-func (space *Space) HasDuePause(unixMillis int64) bool {
-	return len(space.PauseEnds) > 0 && slices.ContainsFunc(space.Paused, func(text string) bool { return space.pauseEndsBy(text, unixMillis) })
+// setPauseEnd takes zeros for a pause without an end.
+func (space *Space) setPauseEnd(text string, until, length int64) {
+	space.PauseEnds, space.PauseLengths = withEntry(space.PauseEnds, text, until), withEntry(space.PauseLengths, text, length)
 }
 
-// setPauseEnd replaces the map, which earlier versions share. With 0, the pause has no end.
-func (space *Space) setPauseEnd(text string, until int64) {
-	ends := map[string]int64{}
-	maps.Copy(ends, space.PauseEnds)
-	if ends[text] = until; until == 0 {
-		delete(ends, text)
+// withEntry returns a new map, since earlier versions share the old one. A zero removes the entry.
+func withEntry(old map[string]int64, key string, value int64) map[string]int64 {
+	entries := map[string]int64{}
+	maps.Copy(entries, old)
+	if entries[key] = value; value == 0 {
+		delete(entries, key)
 	}
-	if space.PauseEnds = ends; len(ends) == 0 {
-		space.PauseEnds = nil
+	if len(entries) == 0 {
+		return nil
 	}
+	return entries
 }
 
 func (space *Space) keepPauses(left []string) {
 	for _, text := range space.Paused {
 		if !slices.Contains(left, text) {
-			space.setPauseEnd(text, 0)
+			space.setPauseEnd(text, 0, 0)
 		}
 	}
 	space.Paused = left

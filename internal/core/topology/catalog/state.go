@@ -103,6 +103,7 @@ type Space struct {
 	Share        int              `msg:",omitempty"`
 	Paused       []string         `msg:",omitempty"`
 	PauseEnds    map[string]int64 `msg:",omitempty"`
+	PauseLengths map[string]int64 `msg:",omitempty"`
 	Bytes        *int64           `msg:"-"`
 	AtLeast      bool             `msg:"-"`
 	Version      admin.Version    `msg:"-"`
