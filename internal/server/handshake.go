@@ -25,7 +25,7 @@ var errNoTurn = errors.New("the handshake got no turn in time")
 type handshakeQueues struct{ peers, web, returning, newcomers *handshakeQueue }
 
 func newHandshakeQueues(cores func() float64) handshakeQueues {
-	paced := func() *handshakeQueue { return newHandshakeQueue(&handshakePace{cores: cores}) }
+	paced := func() *handshakeQueue { return newHandshakeQueue(&handshakePace{cores: cores, clock: threadTime}) }
 	return handshakeQueues{peers: newHandshakeQueue(nil), web: paced(), returning: newHandshakeQueue(nil), newcomers: paced()}
 }
 
@@ -55,6 +55,7 @@ func newHandshakeQueue(pace *handshakePace) *handshakeQueue {
 }
 
 // await returns when a handshake may begin. Those whose clients have gone, or are about to, use none of the pace.
+// The same goroutine must end the turn.
 func (q *handshakeQueue) await(ctx context.Context, isAbandoned func() bool) (endTurn func(), err error) {
 	began := time.Now()
 	defer q.waiting.Add(-1)
@@ -65,9 +66,9 @@ func (q *handshakeQueue) await(ctx context.Context, isAbandoned func() bool) (en
 		q.turns.Release(1)
 		return func() {}, errNoTurn
 	}
-	began = time.Now()
+	pay := q.pace.begin()
 	return sync.OnceFunc(func() {
-		q.pace.charge(time.Since(began))
+		pay()
 		q.turns.Release(1)
 	}), nil
 }
@@ -82,7 +83,9 @@ func (ln *listener) handshake(v *visitor) (*tls.ConnectionState, error) {
 		if queue == ln.handshakes.peers {
 			config = ln.credentials.Load().ForPeers
 		}
-		if endTurn, err = queue.await(ln.ctx, v.Abandoned); err != nil {
+		stopSigns := showLife(v.WriteEarly)
+		endTurn, err = queue.await(ln.ctx, v.Abandoned)
+		if stopSigns(); err != nil {
 			v.Close() // An alert would call it an internal error.
 			return nil, err
 		}

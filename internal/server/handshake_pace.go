@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
@@ -10,18 +11,18 @@ import (
 
 // A handshake takes its processor time from the running work whenever it runs, so putting it off saves that work nothing,
 // and leaves a whole machine idle. The pace therefore only keeps a crowd from taking most of the cores at once. Each
-// handshake is charged the time that it really took, which grows by itself when the cores have other work.
+// handshake is charged the processor time of its thread. The time that it waited for a core is no cost, and charging that
+// would shut a crowd out just when the servers are small or their host is busy.
 // journal/crowds.md has the measurements.
-const (
-	// Handshakes may take handshakeShare of the node's cores, and save that up for savedTime, so that only a crowd waits.
-	handshakeShare, savedTime = 1.0 / 3, 2 * time.Second
-	// longestCharge keeps a pause of the whole process from counting as a handshake's cost.
-	longestCharge = 20 * time.Millisecond
-)
+
+// Handshakes may take handshakeShare of the node's cores, and save that up for savedTime, so that only a crowd waits.
+const handshakeShare, savedTime = 1.0 / 3, 2 * time.Second
 
 // handshakePace spreads out handshakes. Any goroutine may use it, and a nil one lets all pass.
 type handshakePace struct {
 	cores func() float64
+	// clock is the processor time of the calling thread.
+	clock func() time.Duration
 
 	mu sync.Mutex
 	// paidAt is when the handshakes so far will have been within their share.
@@ -41,11 +42,22 @@ func (p *handshakePace) wait(ctx context.Context) {
 	}
 }
 
-func (p *handshakePace) charge(took time.Duration) {
+// begin starts to time a handshake. The same goroutine must call pay.
+func (p *handshakePace) begin() (pay func()) {
 	if p == nil {
-		return
+		return func() {}
 	}
-	cost := time.Duration(float64(min(took, longestCharge)) / (handshakeShare * p.cores()))
+	runtime.LockOSThread()
+	began := p.clock()
+	return func() {
+		took := p.clock() - began
+		runtime.UnlockOSThread()
+		p.charge(took)
+	}
+}
+
+func (p *handshakePace) charge(took time.Duration) {
+	cost := time.Duration(float64(took) / (handshakeShare * p.cores()))
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if oldest := time.Now().Add(-savedTime); p.paidAt.Before(oldest) {

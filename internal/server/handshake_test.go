@@ -23,7 +23,7 @@ const testCores = 4
 func greetCrowd(t *testing.T, crowd int, cost time.Duration, isAbandoned func() bool) (greeted int, took time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
-		queue := newHandshakeQueue(&handshakePace{cores: func() float64 { return 1 }})
+		queue := newHandshakeQueue(&handshakePace{cores: func() float64 { return 1 }, clock: func() time.Duration { return time.Since(began) }})
 		var all sync.WaitGroup
 		var count atomic.Int32
 		for range crowd {
@@ -66,12 +66,17 @@ func TestThePaceOfHandshakesGrowsWithTheCores(t *testing.T) {
 	})
 }
 
-func TestAPauseDuringAHandshakeDelaysNoLaterOne(t *testing.T) {
+func TestAHandshakeIsNotChargedForItsWaitForACore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pace, began := &handshakePace{cores: func() float64 { return 1 }}, time.Now()
-		pace.charge(time.Minute)
-		pace.wait(t.Context())
-		require.Zero(t, time.Since(began))
+		queue := newHandshakeQueues(func() float64 { return 1 }).newcomers
+		for range 300 {
+			asked := time.Now()
+			endTurn, err := queue.await(t.Context(), func() bool { return false })
+			require.NoError(t, err)
+			require.Zero(t, time.Since(asked))
+			time.Sleep(15 * time.Millisecond)
+			endTurn()
+		}
 	})
 }
 

@@ -21,7 +21,7 @@ type reader struct {
 
 func newReader(l *loop, isSlow bool) (r *reader, err error) {
 	r = &reader{intake: intake{clients: l.clients}, isSlow: isSlow}
-	if r.poller, err = socket.NewPoller(socket.ReadBytes, r.endRound, l.lendFront); err == nil && isSlow {
+	if r.poller, err = socket.NewPoller(socket.ReadBytes, r.endRound, func() { l.askFront(r.poller.IsBehind()) }); err == nil && isSlow {
 		r.poller.Pace(gateway.RoundStep)
 	}
 	return r, err

@@ -21,6 +21,9 @@ import (
 // welcomeWait is the further time that a node gets once its TLS handshake has shown that it is alive.
 const welcomeWait = 2 * time.Second
 
+// signWait is the further time that a node gets after each byte of its TLS handshake. One that has a crowd sends a few while the client waits for its turn.
+const signWait = limits.HandshakeSignGap + time.Second
+
 // connectWait bounds a try to reach a node's port. The kernel's own retries come ever further apart, so a longer
 // one would be late to find that a cut link is back.
 const connectWait = 2500 * time.Millisecond
@@ -58,7 +61,7 @@ func (s *Session) open(ctx context.Context, addr string, hello *wire.Hello, wait
 	conn := &connection{addr: addr, raw: raw, socket: raw, token: hello.Token}
 	conn.reader = bufio.NewReaderSize(conn, readBufferBytes)
 	if s.config.TLS != nil {
-		if conn.socket, err = secure(attempt, raw, addr, s.config.TLS); err != nil {
+		if conn.socket, err = secure(ctx, raw, addr, s.config.TLS, began+wait); err != nil {
 			_ = raw.Close()
 			return nil, nil, err
 		}
@@ -100,17 +103,38 @@ func (s *Session) dial(ctx context.Context, addr string) (net.Conn, error) {
 	return nil, err
 }
 
-func secure(ctx context.Context, raw net.Conn, addr string, config *tls.Config) (net.Conn, error) {
+// secure gives up at the deadline, unless the node shows signs of life.
+func secure(ctx context.Context, raw net.Conn, addr string, config *tls.Config, deadline time.Duration) (net.Conn, error) {
 	if config.ServerName == "" {
 		config = config.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(addr)
 	}
-	conn := tls.Client(raw, config)
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	timer := time.AfterFunc(deadline-now(), func() { giveUp(context.DeadlineExceeded) })
+	defer timer.Stop()
+	latest := deadline + limits.HandshakeTime
+	heeded := &heededConn{Conn: raw, onInput: func() { timer.Reset(min(max(deadline, now()+signWait), latest) - now()) }}
+	conn := tls.Client(heeded, config)
 	err := conn.HandshakeContext(ctx)
-	if err != nil && ctx.Err() != nil {
-		return nil, fmt.Errorf("%w: %w", errNoGreeting, ctx.Err())
+	if heeded.onInput = nil; err != nil && ctx.Err() != nil {
+		return nil, fmt.Errorf("%w: %w", errNoGreeting, context.Cause(ctx))
 	}
 	return conn, explainBadCertificate(err)
+}
+
+// heededConn tells of the bytes that arrive, while onInput is set.
+type heededConn struct {
+	net.Conn
+	onInput func()
+}
+
+func (c *heededConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 && c.onInput != nil {
+		c.onInput()
+	}
+	return n, err
 }
 
 func explainBadCertificate(err error) error {

@@ -203,6 +203,8 @@ const (
 	ClientMemoryBytes = 24 << 10
 	// HandshakeTime is how long a new connection may take to say what it is.
 	HandshakeTime = 10 * time.Second
+	// HandshakeSignGap is the time between the signs of life that a node gives a TLS handshake which waits for its turn.
+	HandshakeSignGap = 2 * time.Second
 	// LargeFrameTime is how long a frame over 64 KiB may make no progress.
 	LargeFrameTime = 30 * time.Second
 )

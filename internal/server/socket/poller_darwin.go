@@ -46,3 +46,6 @@ func (*Poller) Len() int { return 0 }
 
 // NoteUnread does nothing, since every connection has a reader of its own.
 func (p *Poller) NoteUnread() {}
+
+// IsBehind reports false.
+func (*Poller) IsBehind() bool { return false }

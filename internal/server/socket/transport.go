@@ -40,6 +40,8 @@ type transport struct {
 	inbound     []byte // read from the socket and not yet by TLS
 	beforeWrite func()
 	budget      *Budget // nil while writes block
+	// writtenEarly is how many bytes of the next write have been sent.
+	writtenEarly int
 
 	closed       atomic.Bool
 	endedBy      atomic.Uint32 // see ending.go
@@ -100,7 +102,10 @@ func (t *transport) Write(p []byte) (int, error) {
 			t.beforeWrite = nil
 			f()
 		}
-		return t.Conn.Write(p)
+		early := min(t.writtenEarly, len(p))
+		t.writtenEarly -= early
+		n, err := t.Conn.Write(p[early:])
+		return early + n, err
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -6,6 +6,7 @@ import contextlib
 import copy
 import itertools
 import os
+import selectors
 import socket
 import time
 from collections.abc import Sequence
@@ -34,6 +35,9 @@ _TRIAL_WAIT = 5.0
 _CONNECT_WAIT = 2.5
 # A node gets at least this long for its welcome, once its TLS handshake has shown that it is alive.
 _WELCOME_WAIT = 2.0
+# A node with a crowd sends a byte now and then while a TLS handshake waits for its turn. Each earns
+# it _SIGN_WAIT, up to _LONGEST_QUEUE in all.
+_SIGN_WAIT, _LONGEST_QUEUE = 3.0, 10.0
 # Moves that are closer together than this are one search for a node that can serve.
 _SEARCH_GAP = 4.0
 _CANNOT_ROTATE = (
@@ -282,8 +286,12 @@ class Dialer:
             with self.tls_calls:
                 if self._tls is not None:
                     sock = self.socket = self._tls.wrap_socket(
-                        sock, server_hostname=_CERTIFICATE_NAME, session=self._tls_session
+                        sock,
+                        server_hostname=_CERTIFICATE_NAME,
+                        session=self._tls_session,
+                        do_handshake_on_connect=False,
                     )
+                    _shake_hands(sock, self._wait)
                     sock.settimeout(max(self._wait, _WELCOME_WAIT))
                 sock.sendall(wire.PREAMBLE + wire.frame(hello))
                 size = wire.body_size(_read(sock, wire.HEADER_BYTES))
@@ -345,6 +353,28 @@ class Dialer:
                 f"{wire.OLDEST_CLUSTER_VERSION}; upgrade every node to release 0.5 or later"
             )
         self.cluster = welcome.get("cluster")
+
+
+def _shake_hands(sock: ssl.SSLSocket, wait: float) -> None:
+    """Give up after wait, unless the node shows signs of life."""
+    import ssl
+
+    deadline = time.monotonic() + wait
+    latest = deadline + _LONGEST_QUEUE
+    sock.setblocking(False)
+    with selectors.DefaultSelector() as selector:
+        selector.register(sock, selectors.EVENT_READ)
+        while True:
+            try:
+                return sock.do_handshake()
+            except ssl.SSLWantReadError:
+                awaited = selectors.EVENT_READ
+            except ssl.SSLWantWriteError:
+                awaited = selectors.EVENT_WRITE
+            selector.modify(sock, awaited)
+            if not selector.select(deadline - time.monotonic()):
+                raise TimeoutError("the TLS handshake timed out")
+            deadline = min(max(deadline, time.monotonic() + _SIGN_WAIT), latest)
 
 
 def _read(sock: socket.socket, size: int) -> bytearray:
