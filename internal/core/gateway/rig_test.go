@@ -25,6 +25,7 @@ import (
 // rig is one gateway whose shards' leaders are played by a test. Each step of a script sends requests
 // or answers calls, and names the calls and replies that must follow at the end of that turn.
 type rig struct {
+	areOnlyBusy bool
 	gatewaytest.Lone
 	t         testing.TB
 	now       time.Duration
@@ -72,6 +73,8 @@ func (r *rig) View() *topology.View  { return r.view }
 func (r *rig) Sync(done func(error)) { done(r.syncErr) }
 
 func (r *rig) Unheard() map[topology.NodeID]string { return nil }
+
+func (r *rig) AreOnlyBusy() bool { return r.areOnlyBusy }
 
 func (r *rig) Admin(command string, _ []byte, done func([]byte, error)) {
 	require.NotNil(r.t, r.catalog, "a script asked the catalog")

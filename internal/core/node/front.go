@@ -18,7 +18,7 @@ type front struct {
 	links    *link.Links
 	gateway  *gateway.Gateway
 	balancer *gateway.Balancer
-	// cluster belongs to the back. Only View and Unheard may be used from here.
+	// cluster belongs to the back. Only View, Unheard and AreOnlyBusy may be used from here.
 	cluster *cluster.Cluster
 	back    *back
 
@@ -59,6 +59,8 @@ func (f *front) Self() cluster.NodeID { return cluster.NodeID(f.self.Load()) }
 func (f *front) Leader(shard uint32) (cluster.NodeID, bool) {
 	return f.leaders[shard], f.leaders[shard] != 0
 }
+
+func (f *front) AreOnlyBusy() bool { return f.cluster.Peers().AreOnlyBusy() }
 
 func (f *front) Unheard() map[cluster.NodeID]string { return f.cluster.Peers().Unheard() }
 

@@ -91,9 +91,10 @@ type Peers struct {
 	// full counts the watched peers whose disks are nearly full.
 	full int
 
-	health  health
-	silence silenceWatch
-	unheard atomic.Pointer[map[NodeID]string]
+	health      health
+	silence     silenceWatch
+	unheard     atomic.Pointer[map[NodeID]string]
+	areOnlyBusy atomic.Bool
 }
 
 // Peer is one other node. Whoever admits its messages sets the fields from Addr to RivalNonce, and only reads the others.

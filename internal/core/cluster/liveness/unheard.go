@@ -1,6 +1,9 @@
 package liveness
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // unheardAfter is several heartbeats, and several rounds of a search for a leader, which a group's replicas answer.
 const unheardAfter = 750 * time.Millisecond
@@ -14,12 +17,22 @@ func (ps *Peers) Unheard() map[NodeID]string {
 	return nil
 }
 
+// AreOnlyBusy reports whether this node hears all the peers that it watches, and it or one of them is behind with its work.
+// A silent shard is then more likely slow than out of reach. It is safe from any goroutine.
+func (ps *Peers) AreOnlyBusy() bool { return ps.areOnlyBusy.Load() }
+
+func (ps *Peers) isUnheard(p *Peer) bool {
+	return ps.IsDown(p.ID) || ps.node.Awake()-p.Heard > unheardAfter
+}
+
 func (ps *Peers) listUnheard() {
+	isBusy := func(p *Peer) bool { return ps.transport.IsBusy(p.Addr) }
+	ps.areOnlyBusy.Store(!slices.ContainsFunc(ps.watched, ps.isUnheard) && slices.ContainsFunc(ps.watched, isBusy))
 	unheard := map[NodeID]string{}
 	if !ps.view.IsLarge() {
 		for _, member := range ps.state.Members {
 			id := NodeID(member.ID)
-			if p := ps.byID[id]; p != nil && (ps.IsDown(id) || ps.node.Awake()-p.Heard > unheardAfter) {
+			if p := ps.byID[id]; p != nil && ps.isUnheard(p) {
 				unheard[id] = member.Addr
 			}
 		}

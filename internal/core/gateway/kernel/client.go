@@ -127,7 +127,7 @@ func (c *Client) Handle(r *Request) {
 // run starts a request in its slot, which is free.
 func (c *Client) run(r *Request) {
 	r.Client, r.Gateway, r.began = c, c.gateway, c.gateway.Env.Now()
-	c.running[r.Slot] = r
+	c.running[r.Slot], r.waitsSince = r, r.began
 	switch {
 	case r.Cancel && !r.Op.Writes() && r.Op != wire.OpAdmin:
 		r.TimeOut()
@@ -210,6 +210,9 @@ const (
 	UnreachableAfter = 1500 * time.Millisecond
 	isolatedAfter    = 500 * time.Millisecond
 	MoveEvery        = 200 * time.Millisecond
+	// BusyUnreachableAfter applies while the nodes hear each other but are behind. No other could then do better, and
+	// each move would cost them a handshake and all the client's requests again.
+	BusyUnreachableAfter = 15 * time.Second
 	// LeavesWithin is more than the libraries' longest pause before they follow a move.
 	LeavesWithin = 3 * time.Second
 	// followsAdviceWithin adds the time that the libraries give the advised node to answer.
@@ -227,6 +230,8 @@ func (g *Gateway) moveStuckClients() {
 	now, maxWait := g.Env.Now(), UnreachableAfter
 	if g.isIsolated() {
 		maxWait = isolatedAfter / 2
+	} else if g.Cluster.AreOnlyBusy() {
+		maxWait = BusyUnreachableAfter
 	}
 	maxWait *= g.Cluster.View().TimeoutScale()
 	if now-g.movedAt >= MoveEvery && g.Links.LongestSilence() >= maxWait {
@@ -248,8 +253,8 @@ func (g *Gateway) moveClientsStuckFor(maxWait time.Duration) {
 	for place := g.clients.Front(); place != nil; place = place.Next() {
 		c := place.Value.(*Client)
 		for _, r := range c.running {
-			if r != nil && now-r.began >= maxWait && r.waitsFor(stuck) {
-				r.began = now + UnreachableAfter
+			if r != nil && now-r.waitsSince >= maxWait && r.waitsFor(stuck) {
+				r.waitsSince = now + UnreachableAfter
 				r.suggestMove(asked)
 				break
 			}

@@ -31,6 +31,7 @@ type Cluster interface {
 	Self() topology.NodeID
 	View() *topology.View
 	Unheard() map[topology.NodeID]string
+	AreOnlyBusy() bool
 	Sync(done func(error))
 	Admin(command string, body []byte, done func(reply []byte, err error))
 }

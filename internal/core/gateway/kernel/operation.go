@@ -53,9 +53,10 @@ type Request struct {
 
 	Client  *Client
 	Gateway *Gateway
-	began   time.Duration
-	calls   []*link.Call
-	ended   bool
+	// waitsSince is began, until the client has been told to move.
+	began, waitsSince time.Duration
+	calls             []*link.Call
+	ended             bool
 	// isFirstCopy is set while no shard can know of the request but through these calls. See firstcopy.go.
 	isFirstCopy bool
 	// charge is what it counts for in the account of requests, and weight in that of costly calls.
