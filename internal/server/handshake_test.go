@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/connfile"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/server/auth"
+	"github.com/shardline/shardline/internal/server/socket"
 )
 
 const testCores = 4
@@ -78,6 +80,45 @@ func TestAHandshakeIsNotChargedForItsWaitForACore(t *testing.T) {
 			endTurn()
 		}
 	})
+}
+
+// timedConn notes when each of its reads ended.
+type timedConn struct {
+	net.Conn
+	began time.Time
+	reads []time.Duration
+}
+
+func (c *timedConn) Read(p []byte) (int, error) {
+	defer func() { c.reads = append(c.reads, time.Since(c.began)) }()
+	return c.Conn.Read(p)
+}
+
+func TestAHandshakeThatWaitsGetsSignsOfLifeThatTLSDoesNotNotice(t *testing.T) {
+	const first, gap = firstSignAfter, limits.HandshakeSignGap
+	for _, reads := range [][]time.Duration{{0}, {first, time.Second}, {first, first + gap, first + 2*gap, 9 * time.Second}} {
+		synctest.Test(t, func(t *testing.T) {
+			folder := auth.Folder(t.TempDir())
+			require.NoError(t, folder.Create(nil, nil, time.Hour))
+			node, err := auth.LoadNode(folder.Path(auth.NodeFile))
+			require.NoError(t, err)
+			ln := &listener{server: &server{ctx: t.Context(), credentials: &credentials{}}, handshakes: newHandshakeQueues(func() float64 { return 1 })}
+			ln.credentials.Store(node)
+			ln.handshakes.newcomers.pace.paidAt = time.Now().Add(reads[len(reads)-1])
+			near, far := net.Pipe()
+			go func() {
+				v := &visitor{Conn: socket.New(far)}
+				if _, err := ln.handshake(v); err == nil {
+					_, _ = io.WriteString(v.Stream(), "welcome")
+				}
+				v.Close()
+			}()
+			conn := &timedConn{Conn: near, began: time.Now()}
+			said, _ := io.ReadAll(tls.Client(conn, &tls.Config{RootCAs: node.ToPeers.RootCAs, ServerName: connfile.ServerName}))
+			require.Equal(t, "welcome", string(said))
+			require.Equal(t, reads, slices.Compact(conn.reads))
+		})
+	}
 }
 
 func TestHandshakesThatWereAbandonedUseNoneOfThePace(t *testing.T) {

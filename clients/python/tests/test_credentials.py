@@ -1,5 +1,6 @@
 """TLS and tokens, for the library and for HTTP."""
 
+import contextlib
 import inspect
 import json
 import linecache
@@ -7,6 +8,7 @@ import socket
 import ssl
 import subprocess
 import sys
+import time
 import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
@@ -58,6 +60,33 @@ def test_a_later_connection_resumes_the_handshake_whatever_came_between(secured)
             assert not sock.recv(1)
         with socket.create_server(("127.0.0.1", 0)) as silent, pytest.raises(TimeoutError):
             dialer.open(f"127.0.0.1:{silent.getsockname()[1]}", {})
+
+
+def test_a_client_keeps_its_place_at_a_node_that_shows_signs_of_life(secured):
+    def relay(source, sink):
+        with contextlib.suppress(OSError):
+            while data := source.recv(65536):
+                sink.sendall(data)
+            sink.shutdown(socket.SHUT_WR)
+
+    def crowded_node():
+        host, port = address.split(":")
+        with door.accept()[0] as client, socket.create_connection((host, int(port))) as node:
+            upward = pool.submit(relay, client, node)
+            client.sendall(node.recv(1))
+            time.sleep(1.5)
+            relay(node, client)
+            upward.result()
+
+    address, folder = secured
+    dialer = dial.Dialer(dial.find_target(address, None, folder / "worker.json"))
+    with socket.create_server(("127.0.0.1", 0)) as door, ThreadPoolExecutor() as pool:
+        pool.submit(crowded_node)
+        sock, welcome = dialer.open(
+            f"127.0.0.1:{door.getsockname()[1]}", {"version": 1, "client": 1}
+        )
+        sock.close()
+    assert welcome["client"]
 
 
 def test_load_and_table_use_the_connections_credentials(secured):

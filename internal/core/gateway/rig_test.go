@@ -25,7 +25,6 @@ import (
 // rig is one gateway whose shards' leaders are played by a test. Each step of a script sends requests
 // or answers calls, and names the calls and replies that must follow at the end of that turn.
 type rig struct {
-	areOnlyBusy bool
 	gatewaytest.Lone
 	t         testing.TB
 	now       time.Duration
@@ -40,6 +39,8 @@ type rig struct {
 	leaderChecks []*leaderCall
 	// isBusy keeps the leaders from answering fences.
 	isBusy bool
+	// areOnlyBusy is what the node says of its peers.
+	areOnlyBusy bool
 	// reports, heartbeats and the calls that wait for a span to change are kept apart too.
 	reports, heartbeats, spanWatches []*leaderCall
 	// syncErr is how a read of the catalog ends.
