@@ -22,11 +22,11 @@ def test_arguments_come_before_the_environment_and_that_before_the_file(monkeypa
     monkeypatch.delenv("SHARDLINE_ADDR", raising=False)
     monkeypatch.delenv("SHARDLINE_TOKEN", raising=False)
     monkeypatch.setenv("SHARDLINE_CREDENTIALS", str(file))
-    assert find_target(None, None, None) == (("file:1",), "file", "", str(file))
+    assert find_target(None, None, None) == (("file:1",), "file", "", str(file), str(file))
     monkeypatch.setenv("SHARDLINE_ADDR", "a:1, [::1]:2")
     monkeypatch.setenv("SHARDLINE_TOKEN", "env")
-    assert find_target(None, None, None) == (("a:1", "[::1]:2"), "env", "", "")
-    assert find_target(["b:1"], "given", None) == (("b:1",), "given", "", "")
+    assert find_target(None, None, None) == (("a:1", "[::1]:2"), "env", "", "", "")
+    assert find_target(["b:1"], "given", None) == (("b:1",), "given", "", "", "")
 
 
 def test_bad_settings_are_refused_before_connecting(tmp_path):
