@@ -37,6 +37,17 @@ var stocksWorkload = &Workload{name: "stocks", drive: driveStocks, check: checkS
 	{"true-report", func(e *Ev) bool { e.Q.Mark.Run++; return e.Q.Op == "finished" }},
 }}
 
+// jobPace lets the workload hold its jobs up, or make them short.
+type jobPace struct {
+	gate     sync.RWMutex
+	isEnding atomic.Bool
+}
+
+func (p *jobPace) awaitGate() {
+	p.gate.RLock()
+	defer p.gate.RUnlock()
+}
+
 func driveStocks(w *Work) {
 	w.create(w.space, "job", "res")
 	ask := func(op string, p Tup) *Ev { return w.brisk(Req{Op: op, Space: w.space, Pat: p}) }
@@ -61,9 +72,9 @@ func driveStocks(w *Work) {
 	working, dismiss := context.WithCancel(w.ctx)
 	defer dismiss()
 	var workers, group sync.WaitGroup
-	var isEnding atomic.Bool
+	var pace jobPace
 	for i := range 8 {
-		workers.Go(func() { w.keepStock(working, fmt.Sprint("loop", i), fmt.Sprint("v", 1+i%2), 3+3*(i/2), &isEnding) })
+		workers.Go(func() { w.keepStock(working, fmt.Sprint("loop", i), fmt.Sprint("v", 1+i%2), 3+3*(i/2), &pace) })
 	}
 	w.crowd(&group, 1, 100*time.Millisecond, set)
 	w.crowd(&group, 1, time.Second, supply)
@@ -73,9 +84,13 @@ func driveStocks(w *Work) {
 			w.log(ask("held", stockedJobs))
 		}
 		steer := func(op, version string) { w.setting(Req{Op: op, Space: w.space, Pat: stockedJobs, Version: version}) }
+		// No job ends until the recall is overdue, or a stock that was not recalled would be used up in time.
+		pace.gate.Lock()
 		if !w.keyed && rand.N(2) == 0 {
 			steer("require", pick([]string{"v1", "v2"}))
-			time.Sleep(2 * recallLasts)
+			time.Sleep(recallLasts)
+			pace.gate.Unlock()
+			time.Sleep(recallLasts)
 			steer("require", "")
 			return
 		}
@@ -86,11 +101,12 @@ func driveStocks(w *Work) {
 		if held := ask("held", stockedJobs); !w.clock.inFault(&Ev{T0: began - 2*bound, T1: held.T1}) {
 			w.tagged("paused", held)
 		}
+		pace.gate.Unlock()
 		time.Sleep(recallLasts)
 		steer("unpause", "")
 	})
 	group.Wait()
-	isEnding.Store(true)
+	pace.isEnding.Store(true)
 	w.log(ask("wait", stockedJobs))
 	dismiss()
 	workers.Wait()
@@ -99,7 +115,7 @@ func driveStocks(w *Work) {
 }
 
 // keepStock is one worker. Its results are owed to the cluster once they have lingered.
-func (w *Work) keepStock(working context.Context, who, version string, slots int, isEnding *atomic.Bool) {
+func (w *Work) keepStock(working context.Context, who, version string, slots int, pace *jobPace) {
 	client := w.cl.connect(w.cl.nodes)
 	defer client.Close()
 	type result struct {
@@ -117,9 +133,10 @@ func (w *Work) keepStock(working context.Context, who, version string, slots int
 		}
 		defer func() { idleSince[sl.SlotOf(ctx)] = now() }()
 		w.log(&Ev{Who: who, T0: from, T1: at, Q: Req{Op: "start", Version: version, Mark: mark}, A: Resp{N: int(sl.ClaimOf(ctx).Reads[0].Int(1))}})
-		if !isEnding.Load() {
+		if !pace.isEnding.Load() {
 			time.Sleep(pick([]T{1, 2, 2, 3, 6})*time.Second + rand.N(time.Second))
 		}
+		pace.awaitGate()
 		r := result{mark, make(chan struct{})}
 		if _, isRepeat := unsettled.LoadOrStore(mark.Job, r); !isRepeat {
 			go w.dueAfter(lingerLasts, func() *Ev { <-r.known; return &Ev{Who: who, Q: Req{Op: "result", Space: w.space, Mark: mark}} })
