@@ -43,6 +43,8 @@ func viaLibraryToo(ctx context.Context, c *sl.Client, claim *sl.Claim, q Req, a 
 		_, err = c.Unpause(ctx, p)
 	case "cap":
 		_, err = c.SetBag(ctx, p, sl.BagSettings{Keep: q.Keep, Field: q.Field, Lowest: q.Lowest, Confirm: q.Keep != sl.KeepAll})
+	case "rate":
+		_, err = c.SetBag(ctx, p, sl.BagSettings{Rate: float64(q.Size)})
 	case "require":
 		_, err = c.SetBag(ctx, p, sl.BagSettings{RequireTag: &q.Version})
 	case "quota":

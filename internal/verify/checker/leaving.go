@@ -94,13 +94,7 @@ func checkLeaving(record []*Ev) (v verdict) {
 		case e.Q.Op == "stayed" && e.A.N == 0:
 			v.add("someone-stays", "%v", e)
 		case e.Q.Op == "scan":
-			jobs := map[int64]bool{}
-			for _, t := range e.A.Tuples {
-				jobs[t.n(1)] = true
-			}
-			if len(jobs) != e.Q.Max || len(e.A.Tuples) != e.Q.Max {
-				v.add("counts-once", "%d results of %d jobs, and want Max: %v", len(e.A.Tuples), len(jobs), e)
-			}
+			checkEachOnce(&v, e)
 		}
 	}
 	return v

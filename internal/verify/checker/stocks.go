@@ -193,9 +193,7 @@ func checkStocks(record []*Ev) (v verdict) {
 			for _, t := range e.A.Tuples {
 				results[t.n(1)] = t.n(2)
 			}
-			if len(results) != e.Q.Max || len(e.A.Tuples) != e.Q.Max {
-				v.add("counts-once", "%d results of %d jobs, and want Max: %v", len(e.A.Tuples), len(results), e)
-			}
+			checkEachOnce(&v, e)
 		case e.Tag == "paused":
 			for _, job := range e.A.Tuples {
 				if at, has := starts[job.n(1)]; !has || at > e.T1 {
