@@ -89,6 +89,23 @@ func TestADrainWaitsForBackupsUntilTheyAreStopped(t *testing.T) {
 	s.sameLines(exported(0, 10), s.readParts())
 }
 
+func TestAFolderWithSalvagedRowsRefusesARestoredCluster(t *testing.T) {
+	t.Parallel()
+	s := newShell(t, clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 2}))
+	s.addJobs(0, 10)
+	backup := s.start("backup", "history", "--every", "1s")
+	s.until(func() bool { return s.has("history/backup.json") })
+	backup.kill()
+	drain := s.command("sh", "-c", `exec shardline "$@" 2> notes`, "sh", "export", jobs, "--drain", "-o", "out/").start()
+	s.until(func() bool { return strings.Contains(s.read("notes"), "backup --stop") })
+	drain.kill()
+	s.prints("wrote 10 tuples to out/", append(toFolder, "--salvage")...)
+
+	s.restoreSite(1, "history")
+	s.fails(2, "would give some of them again", toFolder...)
+	s.sameLines(exported(0, 10), s.readParts())
+}
+
 // historyOutlastsItsCommands holds a backup that prunes at each of its writes and removals. It is killed there, or overtaken by another.
 func historyOutlastsItsCommands(t *testing.T, store *s3test.Server) {
 	b := newBucketShell(newShell(t, clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 1})), store)

@@ -65,6 +65,9 @@ func (d *drain) awaitBackup(ctx context.Context) error {
 
 // continuesInRestored reports whether another cluster is a restored one that has every saved take of the drain.
 func (d *drain) continuesInRestored(ctx context.Context) (bool, error) {
+	if d.state.Salvaged {
+		return false, nil
+	}
 	if d.state.Take == 0 && d.state.Waits { // The latest backup may be from before its first take.
 		if backups, err := d.askBackups(ctx); err != nil || slices.Contains(backups.Origins, d.state.Cluster) {
 			return err == nil, err

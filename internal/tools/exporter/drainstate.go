@@ -56,6 +56,8 @@ type drainState struct {
 	Idle bool `json:"idle,omitempty"`
 	// Waits is set if the cluster's backups were continuous when the drain last asked.
 	Waits bool `json:"waits,omitempty"`
+	// Salvaged is set if the file has rows from takes that were never saved, which no other cluster is known to have made.
+	Salvaged bool `json:"salvaged,omitempty"`
 	// Converted is set once the Parquet file is whole, and its spool may be deleted.
 	Converted bool `json:"converted,omitempty"`
 }

@@ -65,10 +65,11 @@ func (e Export) Salvage(path string) (uint64, error) {
 
 func (d *fileDrain) salvage() (uint64, error) {
 	earlier := len(d.file.setAside)
-	if !d.state.Converted {
+	if saved := d.state.Tuples; !d.state.Converted {
 		if err := d.keepWholeRest(); err != nil {
 			return 0, d.stop(err)
 		}
+		d.state.Salvaged = d.state.Salvaged || d.state.Tuples > saved
 	}
 	for _, name := range d.file.setAside[earlier:] {
 		d.Note("the file's end was no whole row, and is in " + name)

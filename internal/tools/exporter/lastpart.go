@@ -23,7 +23,7 @@ func lastPartPath(folder string, space uint64) string {
 func (d *fileDrain) isPart() bool { return filepath.Base(d.path) == hiddenPart }
 
 func (d *fileDrain) keepAsLastPart() error {
-	if d.state.Take == 0 {
+	if d.state.Take == 0 && !d.state.Salvaged {
 		return nil
 	}
 	return writeState(lastPartPath(strings.TrimSuffix(d.path, hiddenPart), d.state.Space), d.saved)
