@@ -35,7 +35,7 @@ A tester who wrote none of the product extended the [second checker](../internal
 - that 95% of a rate is reached, and `pause --for`;
 - `backup --every`, drains that wait for it, `restore --at` and buckets;
 - admission under overload, since `flood` did not run, and large fleets. The slow lane and the rounds may never have engaged at these loads;
-- the checker's whole plan, upgrades, changes of members, full disks and power cuts that drop unsynced writes. Of its faults, 19 kinds ran.
+- the checker's whole plan, upgrades, changes of members, full disks and power cuts that drop unsynced writes. Of its faults, 20 kinds ran.
 
 The spreading of jobs from a bag's home shard was not built.
 
