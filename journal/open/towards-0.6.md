@@ -17,7 +17,7 @@ This began at 2ac66ff3, which is release 0.5. [The state of every bug](README.md
 | Moves run on all shards at once | 1832 | [steps-of-moves](../steps-of-moves.md) |
 | The node makes the one estimate of the time left | 1851, 1852, 1854 to 1856 | [time-left](../time-left.md) |
 
-1804, 1812, 1824, 1833, 2150 and 2210 were fixed one by one. [1830](../a-full-server.md) is fixed where replicas can move, and the rest of it is 2470. 1831 and 1840, which are stalls, are open and have no case in this repository yet.
+1804, 1812, 1824, 1833, 2150 and 2210 were fixed one by one. [1830](../a-full-server.md) is fixed where replicas can move, and the rest of it is 2470. 1840 went with [the sorted runs](../sorted-runs.md). 1831, a stall, is open and has no case in this repository yet.
 
 ## What the testers found
 
@@ -64,14 +64,33 @@ Some tests are weaker than before. Those of one slot without `ahead` no longer c
 
 [The whole bill](../whole-bill.md#on-32-cores) has the state of each target. [Someone else read](../second-reading-of-0.6.md) the changed tests, and [checked a record of requests](../record-of-saves-and-copies.md). While these were built, the fault check often broke its bound of 5 s on starved cores, mostly with a `wait`, and so did the commit before the splits. Each design's file has its runs. **The default fault check broke it on eight idle cores too,** after 98 s, in the new fault `vary-replicas`.
 
-The second checker's `four-return` excuses any node that reports damage, and should excuse only those that it has harmed. `TestThePageHasAdviceForEveryCause` once failed by a race with the page's refresh, and nobody else has read its mend. The cases of earlier bugs have still not all been run.
+## Speed, operators and chemists
+
+[Where the time goes](../where-the-time-goes.md) has the main job at full size, and what breaks first. The host took up to 60% of the processors during most of this work, so many figures are single, noisy runs.
+
+| Work | What is missing |
+|---|---|
+| [Rounds](../rounds.md) and renewed stocks | A job costs 28 µs against the mark of 18. Deleting the beat was never timed on a quiet machine, and it once saved 45% for many workers of one slot. Rounds have no model and no planted bug. An unannounced death now loses 0.35 s more a slot. |
+| [A fleet's two ends](../two-ends.md) | Handshakes are no cheaper. With a server killed, collectors lag up to 12 s. Early parts for results showed no gain, and are a patch. Waits that share a verdict have no model. |
+| The home shard | **A bag of under a million jobs stays on one shard, with all its saves, and a larger one leaves its first million there.** That is what breaks first. [Dealing the jobs out](../dealing-jobs.patch) is not applied, since scans, counts, moves and cancels could miss or double a job on its way. |
+| [Cheaper saves](../storing-saves-once.md) and [leaving early](../leaving-early.md) | A wave of 12 GB resumed 60% of its jobs. Sick workers do not leave. A worker that leaves early exits with 3, and Python's raises `Unfinished`. |
+| [Sorted runs](../sorted-runs.md) | Wide bags miss all three marks, small requests' p99 rose beside searches, and 100 million tuples gave no figure. Moves take no list of values, and were not timed again. |
+| [The bound of 5 s](../oldest-first.md) | **No unchanged long fault check has passed.** Serving the oldest request first lost. One call for each node and a table of costs are untried. HTTP requests, which lose their progress between tries, caused most stalls. Overload keeps 26 to 73% in two forms. |
+| [Slurm, Kubernetes and `follow`](../unattended.md), and [rotating tokens](../rotating-tokens.md) | After a whole stop, three servers still wait for a fourth (88). Rotation has no model, and is not in the simulation. |
+| [Continuous backup](../continuous-backup.md) | A restore does not run on all nodes at once. Its cost to a campaign is not shown. Its model came after the code, it has no planted bugs, and it is not in the simulation. Clones of running machines could give a wrong restore, as they can harm the cluster itself (93). |
+| [Tags](../tags.md), ["later" and rates](../rates.md), SD files and [a cap's warning](../best-n.md#the-best-discarded-value) | Single jobs reach only 44 to 77% of a rate of 1,000 a second. The simulation misses one planted bug of rates. |
+
+Testers who wrote none of it tried [the speed work](../breaking-the-speed-work.md) and [backups and rates](../breaking-backups-and-rates.md), and another [checked a record of requests](../record-of-the-speed-work.md). 364 of the 537 [older cases](older-cases.md) have run.
+
+[Someone else read](../third-reading-of-0.6.md) the changed tests up to bb12280a, but not those of queued handshakes, of `test_connecting.py`, or the reader's own. **The fleet's audit is weaker since 2520,** as is the promise that it follows. It excuses any stale start by a run that stores no save. It should also fail if that run's result counted and the newer save was not a second copy's.
 
 ## Not begun
 
-- Waiters on wide bags (1831), and moves that use an index or a list of values.
-- All speed work, with the model of recalling unstarted jobs.
-- The machine's scripted tests, the sorting of the journal, and Python's import cycles.
-- Tests against real Slurm and Kubernetes, continuous backup, `follow`, rotating tokens, and everything for chemists.
+- Waiters on wide bags (1831).
+- Followers that apply lazily, more loops for a node, connections that separate programs share, and a faster `load`.
+- The machine's scripted tests, the sorting and index of the journal, and the second copy of the rules for failures in Python's `jobs`. The futures still import the blocking client, which imports them in two methods.
+- A `top` of over 4 MiB, though `export --top` and `table(top=)` have no such limit. A cap that deletes its dropped tuples' values, and a matrix as a column.
+- The rehearsal, the ageing run and the release.
 
 ## Limits of the fixes
 
