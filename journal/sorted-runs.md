@@ -61,3 +61,7 @@ On a busy machine, and before the filters, updating one of 5,000 counters took 5
 - Takes by value in a wide bag still ask every part for a reservation.
 - A `move` or `cancel` of a scattered 1% touches every block, whatever names the matches. They take no list of values yet.
 - A small bag of counters pays for several runs where it had one hash table.
+
+## An index that was built for ever (2640)
+
+Seed 0 of `TestAgainstModel` never ended in the first full run after these changes. A round reads stored blocks, which may still have tuples that were removed. So a bag of 11 tuples got an index of 54 entries, which counted as outgrown at once. The `top` that had waited for it dropped it, and began another. An index is now outgrown only if the removals since its beginning explain half of its entries, so removals pay for each rebuilding.

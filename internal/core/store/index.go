@@ -44,6 +44,8 @@ type contents struct {
 	runs           []*run
 	stored         int
 	entries        uint64
+	// goneBefore is how many of the bag's numbers had no tuple when these were begun.
+	goneBefore uint64
 	// isLarge says that it is among the engine's largeIndexes, and so has upkeep off the loop.
 	isLarge bool
 	// isSearched is false while no search here has used it lately, as on a follower.
@@ -124,7 +126,7 @@ func (b *bag) useIndex(fields indexed) *index {
 // begin gives x empty contents, from seq on.
 func (x *index) begin(seq uint64) {
 	x.bag.dropIndex(x.bag.idlest(x.fields, true))
-	x.contents = &contents{start: seq, covered: seq, stride: uint64(x.pieceTuples())}
+	x.contents = &contents{start: seq, covered: seq, stride: uint64(x.pieceTuples()), goneBefore: x.bag.tail - x.bag.live}
 	x.noteSize()
 }
 
@@ -232,9 +234,14 @@ func (s *Shard) WantIndex(k BagKey, fields uint64) {
 	}
 }
 
-// outgrown reports that the contents are mostly about removed tuples.
+// outgrown reports that the contents are mostly about removed tuples. Those that had gone before it was begun do not count,
+// since a new index may find them in the stored blocks again, and would then be built for ever.
 func (x *index) outgrown() bool {
-	return x.built() && (x.bag.live == 0 && x.isLarge || x.entries > 4*x.bag.live+x.engine().tuning.loopTuples)
+	if !x.built() {
+		return false
+	}
+	b := x.bag
+	return b.live == 0 && x.isLarge || x.entries > 4*b.live+x.engine().tuning.loopTuples && b.tail-b.live > x.goneBefore+x.entries/2
 }
 
 // clear deletes the contents, in memory and on disk.
