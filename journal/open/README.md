@@ -7,6 +7,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 2810, 2811 | Loss, Wrong answer | [Fixed](../breaking-backups-and-rates.md) in 0.6 |
 | 2790 to 2793 | Other | [Fixed](../record-of-the-speed-work.md#what-the-runs-found) in 0.6 |
 | 2720 to 2723 | Loss, Wrong answer, Other | [Fixed](../breaking-the-speed-work.md) in 0.6 |
+| 2640 | Hang | [Fixed](../sorted-runs.md#an-index-that-was-built-for-ever-2640) in 0.6 |
 | 2700 | Hang | [Fixed](../rates.md#a-pause-that-did-not-end-2700) in 0.6 |
 | 2480 | Other | [Fixed](../record-of-saves-and-copies.md#what-the-runs-found) in 0.6 |
 | 2460 | Loss | [Open](2460-results-in-a-buffer.md); no fix is known |

@@ -38,6 +38,8 @@ These missed a time limit on starved cores. **They do not count as passed.**
 | 66 | Hang | `worker_loops_stall_on_a_dead_shard` | Its cluster did not form in 30 s. |
 | 12, 134, 138, 1011 | Hang | `waiting_replica_pins_the_log`, `unlimited_stack_crashes_jobs`, `two_loops_crash_on_old_python`, `frozen_zone_stalls_new_clients` | They timed out. |
 
+Seven ran again at b258bc19, on three calmer cores. Those of 916, 97, 972, 66 and 134 passed, and so did `cli_in_loses_tuple_on_hangup`. That of 135 again reached its 200 s, with 10,549 of 60,000 jobs left. Its count never stood still for 30 s, so it is slow and not hung, and still has no verdict.
+
 ## Missed a time limit, and passed beside fewer cases
 
 Each failed once and passed once, unchanged: `rival_moves_move_tuples_many_times`, `blocked_wide_update_starves`, `polars_hangs_children`, `work_child_never_exits`, `work_child_hangs_beside_tls_thread`, `nan_result_stops_every_persistent_worker`, `dropping_parked_jobs_stops_healthy_workers` and `client_trapped_by_slow_node`.

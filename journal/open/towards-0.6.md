@@ -82,7 +82,7 @@ Some tests are weaker than before. Those of one slot without `ahead` no longer c
 
 Testers who wrote none of it tried [the speed work](../breaking-the-speed-work.md) and [backups and rates](../breaking-backups-and-rates.md), and another [checked a record of requests](../record-of-the-speed-work.md). 364 of the 537 [older cases](older-cases.md) have run.
 
-[Someone else read](../third-reading-of-0.6.md) the changed tests up to bb12280a, but not those of queued handshakes, of `test_connecting.py`, or the reader's own. **The fleet's audit is weaker since 2520,** as is the promise that it follows. It excuses any stale start by a run that stores no save. It should also fail if that run's result counted and the newer save was not a second copy's.
+[Someone else read](../third-reading-of-0.6.md) the changed tests up to bb12280a, but not those of queued handshakes, of `test_connecting.py` and `batchSlips`, the second checker's loosened `recalled`, or the reader's own. **The fleet's audit is weaker since 2520,** as is the promise that it follows. It excuses any stale start by a run that stores no save. It should also fail if that run's result counted and the newer save was not a second copy's.
 
 ## Not begun
 

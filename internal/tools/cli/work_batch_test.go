@@ -38,10 +38,10 @@ func batchSlips(s *shell) {
 	s.fails(2, "--persistent", "work", jobs, "--batch", "2", "--", "true")
 	s.fails(2, "65536", "work", jobs, "--persistent", "--batch", "0", "--", "true")
 	for says, child := range map[string][2]string{
-		"must say batch":   {"", "''"},
-		"without results":  {`,"batch":true`, `'{"type":"done","n":1,"outs":[["result",0]]}'`},
-		"one done or fail": {`,"batch":true`, `'{"type":"done","n":2,"outs":[["result",0]]}' '{"type":"done","n":2}'`},
-		"come before":      {`,"batch":true`, `'{"type":"done","n":2}' '{"type":"rows","n":1,"outs":[["result",0],["result",1]]}'`},
+		"must say batch":          {"", "''"},
+		"without results":         {`,"batch":true`, `'{"type":"done","n":1,"outs":[["result",0]]}'`},
+		"one done, fail or later": {`,"batch":true`, `'{"type":"done","n":2,"outs":[["result",0]]}' '{"type":"done","n":2}'`},
+		"come before":             {`,"batch":true`, `'{"type":"done","n":2}' '{"type":"rows","n":1,"outs":[["result",0],["result",1]]}'`},
 	} {
 		worker := s.batchChild(child[0], child[1])
 		worker.exits(2)
