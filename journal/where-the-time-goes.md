@@ -1,5 +1,7 @@
 # Where the time goes
 
+[The second table](#the-second-table) is the newest. The sections before it are of earlier builds.
+
 ## The questions for separate machines
 
 [On 32 cores](whole-bill.md#a-million-slots), a million slots and their three servers fill the machine and share its disk. That leaves these questions.
@@ -181,6 +183,71 @@ Renewals, workers that leave early, cheaper saves and shared surveys have come s
 1. Does the end still cost a million slots over 100 s each, and where does the time go now? That takes the table's eleven machines.
 2. Do the simulations lose under 5% at their full size, and do the bundles end? Each takes twenty minutes, on nine and eleven machines as before.
 3. What do a million saves of 1 KB a minute cost six servers? That reuses the table's machines.
+
+All runs had bb12280a, and machines like those above, in three groups side by side. That build [does not spread a home's jobs](dealing-jobs.md). It also lacks the changes for small servers, which came minutes later.
+
+### A million slots
+
+The table's command ran twice on the same machines, with the same seed, and a server was again killed for good at 120 s. Both audits passed, with 15,075,075 jobs counted once.
+
+**It took 219 s, against a limit of 157 s, and each slot lost 42.5 s, of which 34 s came after the bag was empty.** That is 1.4 times the limit, and 2 s more than a scheduler can promise without knowing the jobs' lengths.
+If the rest of an hour lost nothing, that would be 1.2%, and within the mark of 2%. No such hour was run.
+
+| | b61b6347 | 1f8d5e43 | First run | Second run |
+|---|--:|--:|--:|--:|
+| Took, s | 275 | 298 | **219** | **219** |
+| Lost a slot, s | 118 | 142 | **42.5** | **42.5** |
+| Of that before the bag was empty | 9.6 | 12.4 | 8.1 | 8.8 |
+| Half, 90% and the last had ended, s | 195, 208, 272 | 195, 208, 297 | 193, 205, 219 | 193, 206, 219 |
+| Half, 90% and the last had left, s | 274, 274, 275 | 297, 297, 297 | 198, 207, 219 | 198, 207, 219 |
+| Server cores in steady work, and the busiest loop's share in % | 12.0, 95 | 10.8, 83 | 7.7, 58 | 8.1, 59 |
+| A finish's median and p99, ms | 324, 2,245 | 438, 4,424 | 680, 1,638 | 688, 1,671 |
+| Stolen from the servers in steady work, % | 13 | 21 | 8 | 11 |
+
+The host stole less this time, which flatters the boot and the servers' figures. Over a whole run it took 2 to 25% of a server's time, and 1 to 10% of a load computer's. **The typical finish takes twice as long as at first,** though it holds up no slot.
+The changes were not timed apart here. The rest of this section is of the first run, and its shares are defined as above.
+
+| | Connect | First jobs | Steady | End | Exit |
+|---|--:|--:|--:|--:|--:|
+| Half of the machines had finished | 5.0 | 5.1 | 154 | 193 | 198 |
+| 90% had | 9.1 | 9.3 | 158 | 205 | 207 |
+| The last had | 11.2 | 11.6 | 188 | 219 | 219 |
+| **The long tail** | 2.1 | 2.3 | 30 | **14** | 12 |
+| The long tail in the second run | 1.3 | 3.2 | 17 | 13 | 12 |
+| **Slots:** computing | 97.5 | 97.4 | 97.5 | 12.3 | 0.9 |
+| Connecting | 1.0 | 1.1 | 0 | 0 | 0 |
+| Waiting for a first job | 1.5 | 1.5 | 0 | 0 | 0 |
+| Waiting for the next | 0 | 0.1 | 0.4 | 1.8 | 0 |
+| Waiting for others, with no job to come | 0 | 0 | 2.0 | **85.8** | **99.1** |
+| **Servers' processors:** computing | 9.5 | 17.4 | 9.6 | 12.2 | 7.5 |
+| Collecting garbage, and scheduling | 3.1 | 4.5 | 2.1 | 3.8 | 2.7 |
+| Sending, TLS included | 8.2 | 8.7 | 3.7 | 3.5 | 2.9 |
+| Writing and reading files | 3.0 | 4.2 | 1.6 | 2.5 | 2.9 |
+| The tunnels and the rest of the kernel | 17.4 | 16.9 | 14.1 | 14.2 | 11.6 |
+| Stolen by the host | 13.0 | 10.8 | 8.0 | 6.6 | 6.0 |
+| Waiting for a disk | 3.2 | 2.7 | 2.8 | 2.6 | 2.2 |
+| Idle | 42.7 | 34.7 | 58.1 | 54.8 | 64.3 |
+| **The busiest server's main loop** was busy | 74 | 86 | 58 | **81** | 54 |
+| Settles a second | 10,500 | 21,000 | 16,500 | 11,900 | Under 270 |
+| Their mean time at a node, ms | 43 | 77 | 108 | 132 | |
+
+| What a worker waits for | Count | Median, ms | Slowest 1%, ms | Longest, ms | The second run's slowest 1%, ms |
+|---|--:|--:|--:|--:|--:|
+| Its connection | 20,972 | 30 | 553 | 1,647 | 725 |
+| A slot's first job, once connected | 1,309,504 | 59 | 483 | 1,647 | 1,016 |
+| A slot's next job | 13,993,864 | 0.03 | 1,704 | 42,729 | 1,753 |
+| A finish to be confirmed, which holds up no slot | 15,072,896 | 680 | 1,638 | 5,800 | 1,671 |
+
+| Phase | Why the last were last |
+|---|---|
+| Connect, first jobs | They booted last, at 9.7 s on average, and then waited under 2 s. |
+| Steady | They are small machines, of 18 slots against 62, whose every slot got a second copy or had a long job. That costs nothing. |
+| End | **More work, and no longer a fault.** The last 1% had a last job of 58 s on average, against 43 s for all. Only 0.6% of them were sick, and none in the second run. The very last was healthy, and ran a copy until the other run had been stored. |
+| Exit | They waited for the last job, and had left 0.3 s after its result. Of the last 1%, 57% were sick, so those are the machines that do not leave early. |
+
+1. **The end is still 81% of the loss, but now a machine mostly waits for its own last job.** At second 190, 740,000 slots were paid for and 2% of them worked. These jobs do not save, so none can be handed on. A calculation with the same lengths and machines, in which each leaves with its own last job and nothing fails, still loses 26 s a slot. There half of the machines have ended 28 s after the last jobs start. Here that took 39 s, and leaving 5 s more. Second copies probably keep them, but that was not measured.
+2. **Calm work has room now.** 100,000 jobs a second took 6.5 cores, with the loops half busy and slots idle for under 0.01%. A settle carries 8.3 jobs instead of 3.6. No slot waited a second when the server was killed.
+3. **The last seconds of the bag still fill a loop.** From second 150 to 160, settles rose from 12,000 to 53,000 a second, claims to 11,000, and the busiest loop to 98%. A settle took up to 478 ms on average, and slots idled for 12% and then 42% of their time, mostly before the bag was empty. That loop stayed over 80% busy until second 190. Its node had the most claims, and spent 13% of its processor time on surveys from second 165 to 200.
 
 ## What stands in the way
 
