@@ -249,8 +249,51 @@ The changes were not timed apart here. The rest of this section is of the first 
 2. **Calm work has room now.** 100,000 jobs a second took 6.5 cores, with the loops half busy and slots idle for under 0.01%. A settle carries 8.3 jobs instead of 3.6. No slot waited a second when the server was killed.
 3. **The last seconds of the bag still fill a loop.** From second 150 to 160, settles rose from 12,000 to 53,000 a second, claims to 11,000, and the busiest loop to 98%. A settle took up to 478 ms on average, and slots idled for 12% and then 42% of their time, mostly before the bag was empty. That loop stayed over 80% busy until second 190. Its node had the most claims, and spent 13% of its processor time on surveys from second 165 to 200.
 
+### The bundles
+
+They had the earlier flags: `--campaign bundles --compress 10 --work 9m --state-bytes 100 --duration 20m`, with a server killed at 300 s. **The audit passed this time, but the campaign again did not end.** One job of 3,026,729 was left when the benchmark gave up at 1,200 s, against a limit of 567 s.
+A slot lost 191 s, or 26.2%: `end` 24.1, `sick` 1.1, `idle` 0.4, `discarded` 0.3 and `killed` 0.2. Over the campaign's real 24 h, that end would be about 2%, by calculation. The host stole 3 to 41% of a server's time before the bag was empty, and 2 to 9% of a load computer's.
+
+| Second | 500 | 600 | 700 | 800 | 900 | 1,100 |
+|---|--:|--:|--:|--:|--:|--:|
+| Slots paid for, in the next 20 s | 1,000,000 | 977,000 | 840,000 | 57,000 | 16,000 | 13,400 |
+| Slots busy | 872,000 | 312,000 | 48,900 | 2,640 | 216 | 10 |
+
+- **Machines leave far too late.** The bag was empty at about 476 s, and these jobs save every 6 s, so they could be handed on. But half of the machines left only after second 758, and the fleet was over 90% idle from second 660. That is where the money went. The cause was not traced.
+- **The end still takes over twice the longest job's 360 s,** though its last jobs hold only about 1.5% of the fleet. One of the last job's two runs had been on a hung machine since second 819. Why its other run had not ended is unknown. The earlier run had 35 jobs left at 1,200 s.
+- **The home shard is still the hot one.** At second 40 its node had 554,000 of the million claims. Its three replicas wrote 137 to 167 MB a second each, and the other servers 13 to 24. From second 240 to 380, two loops were 95% busy, on machines that were 27 and 49% stolen. Settles then took 1.3 s on average, and over 2 million results piled up. A finish's p99 was 35 s, and the longest took 93 s, against 360 s before. No run failed to fetch its state.
+
+### The simulations
+
+They had the earlier flags too: `--campaign simulations --compress 160 --state-bytes 12500`, with a server killed at 400 s. The audit passed. **They lost 8.2%, so the mark of 5% is still missed.** Both runs took 1,276 s, against a limit of about 1,126 s. The host stole 4 to 22% of a server's time, and 6 to 11% of a load computer's.
+
+| Lost, % | All | `idle` | `killed` | `end` | `sick` | `saving` | `stopped` | The reported bill's excess |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Before | 8.7 | 2.3 | 1.9 | 2.0 | 1.1 | 0.9 | 0.4 | 2.0 |
+| Now | **8.2** | 2.0 | 1.9 | 1.7 | 1.1 | 1.0 | 0.4 | 2.1 |
+
+One pair cannot tell that gain from noise. One shard still has the whole bag: until the kill, three servers wrote 210 to 290 MB a second each, and three wrote 1. No loop was 40% busy on average, yet a settle took 533 ms and fetching a state 406 ms.
+A new machine's slot waited 651 ms for its first job, which stands for 104 s. So compression inflates `idle` and `saving`. Without those two, 5.3% would remain.
+
+### A million small saves
+
+A million slots ran once with saves of 1 KB a minute, and then without, on the table's machines: `--slots 1000000 --job-length 30m --stock 2500000 --boot 60s --warm-up 70s --duration 190s --save-every 1m`. Both audits passed, and the first read back 999,704 states. These are the means from 70 to 190 s.
+
+| Saves | Server cores | Disks, MB/s | Largest node, MiB | Stolen from a server, % |
+|---|--:|--:|--:|--:|
+| None | 1.31 | 5 | 824 | 0 to 3 |
+| 1 KB a minute | 4.34 | 173 | 1,652 | 3 to 16 |
+
+**The mark of under a quarter more is missed.** Saves add 3.0 cores, which is 230%, or 180 µs a save. That base is an almost idle cluster, but against the 6.5 cores of calm jobs of 10 s it is still 47%.
+From 70 to 130 s they added 2.5 cores, against 1.8 for [an earlier build on one machine](whole-bill.md) with three servers, and the cost had not levelled off. At second 175, a server that was 41% stolen gave up its leaderships for 11 s. Up to second 170 the saves added under 2.9 cores.
+The saves came in only 1,480 requests a second. Three servers logged 14 MB a second each, and the others 4, which fits a home shard with most of the claims.
+
 ## What stands in the way
 
-- Idle machines stay for the last few jobs, and a copy on a sick machine is replaced late. That is over 90% of the docking's loss.
-- The home shard keeps a million jobs, and surveys for stragglers can take most of its loop.
-- A restart under a full fleet is slow, whether of one server or of all.
+- **A machine is paid for until its last job ends.** That is 34 of the 42.5 s that the docking loses, and 26 s would remain with perfect leaving. To lower that, long jobs must start first or save, or machines be smaller.
+- **Workers whose jobs save leave late too.** In the bundles, 840,000 slots were paid for while 49,000 worked, and a few jobs outlasted the run. Trace that first.
+- **The home shard keeps a million jobs, or all of a smaller bag.** Its replicas write at least five times as much as the other servers in the bundles, and nearly everything in the simulations. [Dealing jobs out](dealing-jobs.md) has not been tried on separate machines.
+- **The simulations lose 5.3% even without `idle` and `saving`:** 2.4 to preemptions, 1.7 to the end and 1.1 to sick machines.
+- **A small save costs 180 µs and 10 KB of writing** over all replicas, where the mark allows about 100 µs.
+- **A bag's last ten seconds bring four times the settles,** and fill the busiest loop.
+- A restart under a full fleet was slow, whether of one server or of all. That, the wave of 12 GB, distant zones and three million slots were not repeated.
