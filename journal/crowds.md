@@ -46,4 +46,4 @@ A node sees only that a ticket is offered when it picks the queue. So a stranger
 
 The pace above protected the wrong thing. A handshake takes the same processor time from the running work whenever it runs, so putting it off saves that work nothing, and meanwhile a whole machine idles. It also fed itself: a client that waits half a second gives up, probes every node over HTTP, and queues again. In a profile of one starved core, accepting, parsing and refusing such tries cost about twice what the key exchanges did.
 
-Each handshake is now charged the time that its turn really took, and newcomers get a third of the node's cores. That time grows by itself when the cores are contended, so the three guessed rates and the sampling of the processor's use are gone. The key exchange is unchanged. [A fleet's two ends](two-ends.md) has the runs. `bench/crowd` was not run again, so the depth of the others' dip is unmeasured.
+Each handshake is now charged the time that its turn really took, and newcomers get a third of the node's cores. That time grows by itself when the cores are contended, so the three guessed rates and the sampling of the processor's use are gone. The key exchange is unchanged. [A fleet's two ends](two-ends.md) has the runs. `bench/crowd` was not run again, so the depth of the others' dip is unmeasured. The charge later became [the thread's processor time](small-servers.md).

@@ -31,7 +31,7 @@ Every row is **one run**, and passed its audit. The machine was a virtual one wi
 
 **With a server killed, the end is hardly better.** As the bag empties, the two servers that are left still get 56,000 settles a second, and then hold back 33,000 calls for 10 s while they use under 9 of 12 cores. So one loop is the limit, probably that of the jobs' home. That stretch was not profiled.
 
-**Servers with four cores in all miss the 0.5% by far.** In 40 s with `--longest-job 12s`, "before" lost 60% with 10,153 worker errors. The first step lost 39% with none, but had 21 unplanned elections: all machines connected, and the servers were then saturated at 70 µs a job. "All" lost 97%, in a run whose cores waited 776 s for their host. Only 4,000 machines had connected by 22 s, and reads and renewals then swamped the nodes. The host may be the cause, but so may the pace, which charges stolen time to handshakes. **Repeat that run first.**
+**Servers with four cores in all miss the 0.5% by far.** In 40 s with `--longest-job 12s`, "before" lost 60% with 10,153 worker errors. The first step lost 39% with none, but had 21 unplanned elections: all machines connected, and the servers were then saturated at 70 µs a job. "All" lost 97%, in a run whose cores waited 776 s for their host. Only 4,000 machines had connected by 22 s, and reads and renewals then swamped the nodes. The host may be the cause, but so may the pace, which charges stolen time to handshakes. [That was a real collapse](small-servers.md), and is mended.
 
 The collectors' change was measured alone, on one node with three million tuples on one of 64 shards and a trickle on all. Two collectors took 46,000 a second from that shard before, and 1.3 to 1.7 million after.
 
