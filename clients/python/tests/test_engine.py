@@ -138,6 +138,7 @@ def test_a_setting_names_a_fresh_version_and_is_cancelled_if_given_up(times_out)
             lowest=False,
             confirm=True,
             require_tag=None,
+            rate=None,
             timeout=1,
         ),
         spaces.change_pause("pause", "default", PATTERN, 1),

@@ -52,7 +52,7 @@ def test_requests():
     job = claims.BaseJob(claims.Claimed(1, (5, 2**64 - 2)))
     job.out("result", 1.5)
     job.update(shardline.add(("done", int), 1, 1, initial=("done", 0)))
-    terms = operations.lease_terms(1.5, 60, 3, detached=True)
+    terms = operations.lease_terms(1.5, 60, 3, None, detached=True)
     calls = {
         "named out": operations.out("s", ("job", 17), "load-17"),
         "take many": operations.take_many("s", wire.IN, pattern, 10, None),
