@@ -70,15 +70,17 @@ Some tests are weaker than before. Those of one slot without `ahead` no longer c
 
 | Work | What is missing |
 |---|---|
-| [Rounds](../rounds.md) and renewed stocks | A job costs 28 µs against the mark of 18. Deleting the beat was never timed on a quiet machine, and it once saved 45% for many workers of one slot. Rounds have no model and no planted bug. An unannounced death now loses 0.35 s more a slot. |
+| [Rounds](../rounds.md) and renewed stocks | [Every mark of speed that was timed is missed.](../targets-of-speed.md) A job costs 32 µs against 18. Two rows fell below 0.5, for no known cause: 6,000 workers, and `load`. The beat that was deleted once saved 45% for many workers of one slot. Rounds have no model and no planted bug. An unannounced death now loses 0.35 s more a slot. |
 | [A fleet's two ends](../two-ends.md) | Handshakes are no cheaper. With a server killed, collectors lag up to 12 s. Early parts for results showed no gain, and are a patch. Waits that share a verdict have no model. |
 | The home shard | **A bag of under a million jobs stays on one shard, with all its saves, and a larger one leaves its first million there.** That is what breaks first. [Dealing the jobs out](../dealing-jobs.patch) is not applied, since scans, counts, moves and cancels could miss or double a job on its way. |
-| [Cheaper saves](../storing-saves-once.md) and [leaving early](../leaving-early.md) | A wave of 12 GB resumed 60% of its jobs. Sick workers do not leave. A worker that leaves early exits with 3, and Python's raises `Unfinished`. |
+| [Cheaper saves](../storing-saves-once.md) and [leaving early](../leaving-early.md) | At full size the simulations lose 8.2%. **No run of the bundles has ended:** the last had one job left and 840,000 idle slots that did not leave, and neither is traced. A small save costs 180 µs. A wave of 12 GB resumed 60% of its jobs. Sick workers do not leave. A worker that leaves early exits with 3, and Python's raises `Unfinished`. |
 | [Sorted runs](../sorted-runs.md) | Wide bags miss all three marks, small requests' p99 rose beside searches, and 100 million tuples gave no figure. Moves take no list of values, and were not timed again. |
 | [The bound of 5 s](../oldest-first.md) | **No unchanged long fault check has passed.** Serving the oldest request first lost. One call for each node and a table of costs are untried. HTTP requests, which lose their progress between tries, caused most stalls. Overload keeps 26 to 73% in two forms. |
 | [Slurm, Kubernetes and `follow`](../unattended.md), and [rotating tokens](../rotating-tokens.md) | After a whole stop, three servers still wait for a fourth (88). Rotation has no model, and is not in the simulation. |
 | [Continuous backup](../continuous-backup.md) | A restore does not run on all nodes at once. Its cost to a campaign is not shown. Its model came after the code, it has no planted bugs, and it is not in the simulation. Clones of running machines could give a wrong restore, as they can harm the cluster itself (93). |
 | [Tags](../tags.md), ["later" and rates](../rates.md), SD files and [a cap's warning](../best-n.md#the-best-discarded-value) | Single jobs reach only 44 to 77% of a rate of 1,000 a second. The simulation misses one planted bug of rates. |
+
+`TestShortForm` broke its bound once at 0627864b, with seed 853300140, on 16 cores beside other tests and with a fifth of them stolen. In its cluster with small thresholds, and before any fault, the first `top` of a deep bag waited 7 s. By reading, it waits for its whole index, which takes over 60 rounds in a row there. A search that scans while the index is built would not. That is not fixed. [The rule that clients stay with busy nodes](../small-servers.md) has met no long fault check.
 
 Testers who wrote none of it tried [the speed work](../breaking-the-speed-work.md) and [backups and rates](../breaking-backups-and-rates.md), and another [checked a record of requests](../record-of-the-speed-work.md). 364 of the 537 [older cases](older-cases.md) have run.
 
