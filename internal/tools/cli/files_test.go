@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -142,18 +143,21 @@ func (s *shell) relayed(before func(p *process, batch int), args ...string) *pro
 	require.NoError(s, err)
 	s.Cleanup(func() { _ = listener.Close() })
 	p := s.start(append(args, "--addr", listener.Addr().String())...)
-	client, err := listener.Accept()
-	require.NoError(s, err)
-	node, err := net.Dial("tcp", s.cluster.Addrs()[0])
-	require.NoError(s, err)
-	batches := 0
-	clustertest.Relay(client, node, func(r *wire.Request) {
-		if r.Op != wire.OpOut || r.Area != wire.Waiting {
-			return
+	var batches atomic.Int64
+	go func() { // A load whose batch is held for long connects again.
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			node, err := net.Dial("tcp", s.cluster.Addrs()[0])
+			if err != nil {
+				_ = client.Close()
+				continue
+			}
+			clustertest.Relay(client, node, func(r *wire.Request) {
+				if r.Op == wire.OpOut && r.Area == wire.Waiting {
+					before(p, int(batches.Add(1)))
+				}
+			}, func(r *wire.Reply) { r.Addrs = nil }) // Advice would lead around the relay.
 		}
-		batches++
-		before(p, batches)
-	}, func(r *wire.Reply) { r.Addrs = nil }) // Advice would lead around the relay.
+	}()
 	return p
 }
 
@@ -163,8 +167,8 @@ func abandonSparesARunningLoad(s *shell) {
 	load := s.relayed(func(_ *process, batch int) {
 		if batch == 1 {
 			writing <- true
-			<-abandoned
 		}
+		<-abandoned
 	}, "load", s.write("a.csv", rows(0, 3)), "--as", "job")
 	s.until(func() bool { return len(writing) > 0 })
 	s.ok("load", "--abandon", "--as", "job")
