@@ -48,7 +48,7 @@ func newHeldCommand() *cobra.Command {
 		Long: `List the claimed matches, oldest first, with each one's host, process, age, tries and tag,
 and the age and size of its last save.
 With --take-back, end those claims instead, and print how many. Their jobs are served next, and lose no try.
-The workers are not stopped, but their results for these jobs are refused.`,
+Their workers stop those runs, and a result that comes too late is refused.`,
 		Example: `  shardline held '("job", ?int, ?string)' --older-than 1h
   shardline held '("job", 17, ?string)' --take-back`,
 	}
