@@ -31,4 +31,4 @@ The loop first waited for its reporter before it stopped that, so no campaign en
 
 ## Left
 
-The plots begin when the page is opened. A job's length is from claim to finish, so it includes the signal grace. `docs/images/dashboard.png` lacks the new panels.
+The plots begin when the page is opened. A job's length is from claim to finish, so it includes the signal grace.
