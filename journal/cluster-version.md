@@ -114,4 +114,33 @@ drops it at its next checkpoint, so a stale mark cannot come back.
 | Large values | Commands 57 to 62; the calls `TouchPut`, `GetPiece` and `ListValues`, which are not logged; their records; an ending that parks a job at once |
 | Recovery | The catalog has a base for each shard that was founded again. That is the Unix time in microseconds, or 2^20 above the group's highest term and index if that is more. The group's terms, indexes and replica IDs start above it, and a replica with a lower ID takes no part. A record of another node's start counts only if its commit index is the `starts_since` of `identity` |
 
+| For | Version 5 adds or changes |
+|---|---|
+| Labels | `identity` and backups have format 5 |
+| Groups in wide bags | An `Out` of groups may have an attempt, which needs an open part of its members' bag. CheckRoom (94), which is not logged, asks whether a shard that it would post to has room |
+| Named outs | `Redirect` is logged. A name's record with the status `Wide` bars the attempts up to its own |
+| Loads | A plan names the last recovery before its rows were sent, which the reply to `space` tells at any version. Earlier releases ignore both |
+| Caps | `BarClaims` is logged. The ledger lists the bags that were claimed from, and the bars in force. Past 1,024 such bags of a space and shape, each has an empty record, whose key is `J` and its signature's hash |
+| Batches between nodes | One with the flags of both a memo and an echo wraps another, so that a leader can use two relays |
+| Names | A new record's digest has the bits `7ff8000000000001` for each NaN |
+| Takes | An Undo may have the name of a drain's take, whose members hold their groups until it is acknowledged. Gateways send `WatchJobs` and FindNotes (95), which are not logged |
+| Claims | The lease of a named attempt has its client as `holder` |
+| Claims | A lease may have `backstop`. The ledger keeps up to 2,048 values of each field of finished jobs |
+| Removals | A full table of their tallies drops those of the most crowded families |
+| Claims | The ledger has the time that each claim has used in `cu` |
+| Values | A deletion also compares the size. A job's own values do not count against it at the shard's limit |
+| Values on a full disk | GiveBack (52) takes jobs back. PutWaits (98) tells a put's home how far it has got, and ListStuck (99) asks for the jobs that hold room. Neither is logged |
+| Probes | At any version, a watch's Dry may have places in the log, `df` and `ne`, and the answers to a Recheck and a wait may have `lacks`. Earlier releases ignore them, and so the bit of a Recheck's `lacks` that says that a stage has no links. Gateways send Hurry (86), which is not logged |
+| Announced results | The request announce (34), and the messages Announcement and Announced between nodes. Nothing is logged. Release 0.6 declines the request and ignores the messages, at any version |
+| Backups | An order may ask for an echo, and may give a freeze more time |
+| Repair | Consensus messages 80 and 81 ask for the tuples of damaged blocks, and supply them. A node's condition counts its unbridged replicas. Older nodes ignore all three |
+| Recovery | A testimony names its catalog's founding, which older nodes skip. `identity` keeps what `recover` last listed, and the last branch that proved to be a rehearsal. A large catalog is sent to a paused node in parts. Respan gives up open puts. MendValues (55) deletes broken values, and the ledger has its generation in `vm`. CheckPieces (108) and CheckValues (109) are not logged |
+| Capped bags | A drop counts as a replacement for scans. A ranking of over 8,192 tuples has its better part in pages: `Qp`, a number and the signature. `Qi` and the signature lists them, and the tuples in them that were taken |
+| Sums | Convert (27) and Converted (28) make floats of what a first float's entry does not reach. The ledger has those under way in `cv`, and the record `F` has a wide family's converted fields. A tuple that gets floats keeps its note. A bag that sums enter gets its family's cap. A pause, its end and the width `ordered` cover a whole family. TopOfEach (89) and FollowNumbers (119) are not logged |
+| Pending updates | An update with `follows` runs after the earlier ones of its finish. The cancel of any copy ends one that has not been sent. An update also becomes pending while a shipment may bring its match |
+| Restores | A catalog that is restored from a backup of version 4 has `Uncounted`, so its shards count their groups again. So does a shard that has had a Respan and no Recount. A backup's setting `recoveries/unharmed` has the ID from which spaces are younger than its recoveries |
+| Groups of jobs | A report's message has tag 8, its groups' space and signed counts. A moved member's run has that space as a seventh field, and its note as `gn`. The record `gm` marks a space with such members, and `gn` has the notes that runs share in a block of 256 numbers. The ledger has the reports that came before their last jobs in `ge`, and those that wait for an undo in `gt`, until ReportTaken (53), which gateways put off with `KeepTaken`. MarkTaken (4) lists a take in `gu` if its taker never confirms. Recount (54) and messages with tag 9 count groups again after a recovery, and `gc` has the state of that. A repeated Recount is its next step. A group's record is then followed by the recount's base as a varint, and counts as zero under any other |
+| Deliveries | A Deliver is answered once it is stored, with the numbers of the messages whose updates are pending. Arrived (26) keeps those messages' jobs in the ledger, under `rn`. AwaitRuns (87) and CarryOn (88) are not logged |
+| Quotas | Shard 0 logs each shard's `Booking`, and its ledger keeps the latest ones. In the decision of an `Update`, `Try` or `Resolve`, `Deferred` is one more than the bytes by which clients' updates may grow, and any more text is growth. The others stay undecided, in a `Try` with the code `deferred`. `Tried`, `Resolve` and PutOff (51) move such updates to the end of their queue. Every ledger has the size of the tuples that named requests keep, and the recorded outcome of a named claim or update has `y`. The answer to a `Measure` has a negative `Ahead` for a space that the shard has not booked in full. Leaders send `FindTake`. At any version, a refusal for a quota has `q`, which earlier releases ignore |
+
 The tests of older versions outside the machine have since [been removed](upgrades-start-from-05.md).
