@@ -18,7 +18,7 @@ An index is a list of runs, each of which has the sorted (key, place) entries of
 - A search goes through the bag in order. In each run it takes the index with the fewest candidates, and scans or sifts if none has few.
 - `top` keeps its bands, and so its proof that replaced tuples are offered once. Only the cut is new: it comes from the runs, and holds about as many tuples as are asked for.
 - An entry that a search finds dead is marked, so taking the best again and again stays cheap. Merges in memory drop such entries.
-- Other cores build the runs, and all searches wait for the same round. The loop indexes only the last few tuples, and any small bag for a replica that is applying an update and cannot wait.
+- Other cores build the runs, and all `top`s wait for the same round. The loop indexes only the last few tuples, and any small bag for a replica that is applying an update and cannot wait.
 - A twentieth of a node's memory is for all its large indexes. Past that, runs go to Pebble and pages leave memory, followers' first. No index is dropped for want of memory.
 - A hash's run has a Bloom filter of 13 bits an entry. A gateway asks each node once which parts may match (`Locate`), and watches those first. That is only the order of round one, so the probe's protocol and its model are unchanged.
 
@@ -65,3 +65,20 @@ On a busy machine, and before the filters, updating one of 5,000 counters took 5
 ## An index that was built for ever (2640)
 
 Seed 0 of `TestAgainstModel` never ended in the first full run after these changes. A round reads stored blocks, which may still have tuples that were removed. So a bag of 11 tuples got an index of 54 entries, which counted as outgrown at once. The `top` that had waited for it dropped it, and began another. An index is now outgrown only if the removals since its beginning explain half of its entries, so removals pay for each rebuilding.
+
+## A first search that waited for a whole build
+
+`TestShortForm` broke its bound of 5 s three times in a row, in its cluster with small thresholds. The first `top` or look-up of a bag of 8,000 large tuples waited 5.6 to over 14 s. Its index is four times what may lie unwritten there, so the search waited for some 60 rounds and 125 synced writes, beside those of every other index. A node with little memory and a large bag has the same shape.
+
+These are the waits of one search in that bag, counted in the store's own test rig. A wait is a turn of the loop or a write.
+
+| Design | Look-up or range | `top` of scattered values | `top` of values that rise |
+|---|--:|--:|--:|
+| All wait for the whole build | 99 | 103 | 97 |
+| Nobody waits for more than one round, and a `top` cuts its band from the part that is covered | 14 to 36 | 43 | **3,430** |
+| **Look-ups wait for one round, `top`s for all, and rounds and writes grow** | 12 to 15 | 21 | 18 |
+
+- The second design was the guess, since it deletes the most. But where values rise, each tuple is better than all before it, so the band has the whole bag. One of its two runs of the short form passed, and the other broke the bound under a storm, with a `top` over HTTP and hundreds of other requests owed. A third passed.
+- Growing rounds alone had failed at 5.6 s. The writes were the larger part: each took 64 entries. One that builders wait for now takes up to the indexes' budget, so there are 16.
+- The 3,430 showed a fault of its own. A range that has most of a bag, by a field that rises, was served a page at a time, with two waits for each page. It is now scanned with read-ahead, which took a test's 7,251 waits to under 200.
+- A `top` still waits for its index's writes, and so for a slow disk. With no room for an index it reads the bag, in about 250 waits here.

@@ -5,7 +5,8 @@ import (
 	"sort"
 )
 
-// Other cores build a large bag's index in rounds, and all the searches that need it wait for the same round.
+// Other cores build a large bag's index in rounds, and all the tops that need it wait for the same round. Any other
+// search waits for one round at most, since a whole build may have to wait for the disk and for other indexes.
 // The loop itself indexes only the last few tuples, when a search comes to them.
 
 // maxIndexCores is about as many builders as one writer of runs keeps up with.
@@ -85,10 +86,15 @@ func (x *index) await(r *Reader) {
 func (x *index) pieceTuples() int {
 	const largeTuples = 1 << 13
 	t := &x.engine().tuning
-	if x.fields.isOrdered() && x.bag.digested {
-		return min(t.segmentTuples, largeTuples)
+	tuples := t.segmentTuples
+	if x.built() && x.isSearched { // Searches wait for one round after another, so those grow with the index, within the budget.
+		const mostGrowth = 8
+		tuples = max(tuples, min(int(4*x.entries), mostGrowth*tuples, int(t.indexBytes/entryBytes)/t.indexCores))
 	}
-	return t.segmentTuples
+	if x.fields.isOrdered() && x.bag.digested {
+		return min(tuples, largeTuples)
+	}
+	return tuples
 }
 
 // extend starts a round, with a piece for each free core, unless one is under way.
@@ -166,8 +172,8 @@ func (x *index) endRound(round []*roundPiece) {
 			return
 		}
 	}
-	if first := round[0].built; 4*fullest < x.pieceTuples() && first.end-first.from == x.stride {
-		x.stride = min(4*x.stride, widestRun)
+	if first := round[0].built; 2*fullest <= x.pieceTuples() && first.end-first.from == x.stride {
+		x.stride = min(x.stride*uint64(min(x.pieceTuples()/max(fullest, 1), 4)), widestRun)
 	}
 }
 

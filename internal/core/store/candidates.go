@@ -138,9 +138,11 @@ func (f *search) step(s *sifting, helpers []keysIn, visit visitor) {
 		}
 	}
 	switch {
+	case chosen != nil && !f.wouldSift(s) && best.density() >= 1: // Its pages would rule out nothing, and a scan reads ahead.
+		f.scan(min(best.end, f.bag.tail), visit)
 	case chosen != nil && (!f.wouldSift(s) || best.density()*denseGap < 1):
 		f.useWindow(s, chosen, &best, visit)
-	case f.awaitsBuild(helpers):
+	case f.awaitsBuild(s, helpers):
 	case f.wouldSift(s):
 		f.sift()
 	default:
@@ -148,19 +150,24 @@ func (f *search) step(s *sifting, helpers []keysIn, visit visitor) {
 	}
 }
 
-// awaitsBuild makes the reader wait for a round of a build, if that is quicker than scanning on.
-func (f *search) awaitsBuild(helpers []keysIn) bool {
+// awaitsBuild makes the reader wait for one round of a build, which may spare it all the reading.
+// After that the search reads on by itself, until the index overtakes it.
+func (f *search) awaitsBuild(s *sifting, helpers []keysIn) bool {
 	b := f.bag
 	t := &b.shard().engine.tuning
-	if f.reader == nil || (max(b.sealedEnd(), f.next)-f.next)*b.scanCost() <= t.shortScan {
+	if f.reader == nil || s.hasAwaitedBuild || (max(b.sealedEnd(), f.next)-f.next)*b.scanCost() <= t.shortScan {
 		return false
 	}
 	for _, x := range helpers {
-		if !f.reader.Waiting() && x.covered <= f.next && f.next < x.covered+4*x.stride*uint64(t.indexCores) {
+		if f.reader.Waiting() || !x.isLarge || f.next < x.covered || f.next >= x.covered+4*x.stride*uint64(t.indexCores) {
+			continue
+		}
+		if x.extend(); x.building {
 			x.await(f.reader)
 		}
 	}
-	return f.reader.Waiting()
+	s.hasAwaitedBuild = f.reader.Waiting()
+	return s.hasAwaitedBuild
 }
 
 // useWindow visits a window's candidates, and leaves with the reader those that it has not come to.

@@ -40,6 +40,7 @@ type sifting struct {
 	scale int
 	last  *sifted
 
+	hasAwaitedBuild bool
 	// places is what remains of the last window of an index, and pagedRun the run whose pages were waited for.
 	places   *candidates
 	pagedRun uint64

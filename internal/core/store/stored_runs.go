@@ -28,8 +28,13 @@ func (x *index) diskKey(k kind, numbers ...uint64) []byte {
 }
 
 // nextToSave returns where the runs end that are true of the disk and fit in one, and whether they are worth a write.
+// Each write costs several syncs, so one that builders wait for takes more.
 func (x *index) nextToSave() (stop int, isEnough bool) {
-	b, most, count := x.bag, x.engine().tuning.runEntries, 0
+	e := x.engine()
+	b, most, count := x.bag, e.tuning.runEntries, 0
+	if !e.hasRoomToIndex() {
+		most = max(most, int(min(e.tuning.indexBytes, int64(e.tuning.tableBytes))/entryBytes))
+	}
 	for stop = x.stored; stop < len(x.runs) && !isEnough; stop++ {
 		r := x.runs[stop]
 		width := r.end - x.runs[x.stored].from
