@@ -80,7 +80,7 @@ Some tests are weaker than before. Those of one slot without `ahead` no longer c
 | [Continuous backup](../continuous-backup.md) | A restore does not run on all nodes at once. Its cost to a campaign is not shown. Its model came after the code, it has no planted bugs, and it is not in the simulation. Clones of running machines could give a wrong restore, as they can harm the cluster itself (93). |
 | [Tags](../tags.md), ["later" and rates](../rates.md), SD files and [a cap's warning](../best-n.md#the-best-discarded-value) | Single jobs reach only 44 to 77% of a rate of 1,000 a second. The simulation misses one planted bug of rates. |
 
-`TestShortForm` broke its bound once at 0627864b, with seed 853300140, on 16 cores beside other tests and with a fifth of them stolen. In its cluster with small thresholds, and before any fault, the first `top` of a deep bag waited 7 s. By reading, it waits for its whole index, which takes over 60 rounds in a row there. A search that scans while the index is built would not. **That is not fixed, and it failed in the same way on the next commits,** with a `top` that waited over 14 s while about a quarter of 32 cores was stolen. [Rounds that grow with the index](../sorted-runs-growing-rounds.patch) failed their one run too, at 5.6 s, so the number of rounds may not be the whole cause. Look at the waits for room in memory, and at the other indexes that share the two builders. [The rule that clients stay with busy nodes](../small-servers.md) has met no long fault check.
+`TestShortForm` broke its bound three times with a first `top` of a deep bag. [That has been mended.](../sorted-runs.md#a-first-search-that-waited-for-a-whole-build)
 
 Testers who wrote none of it tried [the speed work](../breaking-the-speed-work.md) and [backups and rates](../breaking-backups-and-rates.md), and another [checked a record of requests](../record-of-the-speed-work.md). 364 of the 537 [older cases](older-cases.md) have run.
 
