@@ -110,6 +110,9 @@ func (c *Client) Handle(r *Request) {
 	}
 	switch last := c.running[r.Slot]; {
 	case last == nil:
+	case last.Seq == r.Seq && r.Cancel && last.mayRunOn():
+		c.cancelWhenHeldUp(r.Slot, r.Seq, c.gateway.Env.Now()+RunOnFor)
+		return
 	case last.Seq == r.Seq:
 		last.repeat(r.Request)
 		return

@@ -217,6 +217,12 @@ type ReadOnly struct{ Request }
 
 func (o *ReadOnly) OnCancel() { o.TimeOut() }
 
+// reader is an operation that will write nothing.
+type reader interface{ isReader() }
+
+func (*ReadOnly) isReader() {}
+func (onlyReads) isReader() {}
+
 // onlyReads stands in for an operation whose writes are over.
 type onlyReads struct{ Operation }
 

@@ -141,13 +141,9 @@ func (t *openTake) OnCancel() {
 	case t.state == undecided && t.IsUnsent():
 		t.TimeOut()
 	case t.state == undecided && t.Ships():
-		afterShipment(&t.Request, t.closeShipment)
+		t.WithdrawCalls()
+		t.commit(wire.Attempt{Number: t.attempt, Shard: t.shard})
 	}
-}
-
-func (t *openTake) closeShipment() {
-	t.WithdrawCalls()
-	t.commit(wire.Attempt{Number: t.attempt, Shard: t.shard})
 }
 
 // endsOtherCopies reports whether an ending must go through the name's home shard. A fresh request has no other copy.
@@ -345,15 +341,10 @@ func (t *openTake) commit(attempt wire.Attempt) {
 	if t.offeredCopy != nil {
 		asked = t.claimCopy(take)
 	}
-	switch {
-	case !t.Cancel || !t.Ships() && !t.WasAnswered():
-		t.decide(attempt, asked)
-	case t.Name != "" && attempt.Reservation != 0 && !t.WasAnswered():
-		t.decide(attempt, asked)
-		afterShipment(&t.Request, t.closeShipment)
-	default:
-		t.decide(attempt, &command.Close{Request: take.Request, Ending: command.Missed})
+	if t.Cancel && (t.Ships() || t.WasAnswered()) {
+		asked = &command.Close{Request: take.Request, Ending: command.Missed}
 	}
+	t.decide(attempt, asked)
 }
 
 // decide asks the attempt's shard to make or close it. A refusal for lack of room leaves the attempt

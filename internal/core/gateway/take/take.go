@@ -30,10 +30,8 @@ func (o *blocking) OnCancel() {
 	case len(o.Calls()) > 0 && o.Calls()[0].NearlyDone():
 		o.Later(0, o.OnCancel)
 	default:
-		afterShipment(&o.Request, func() {
-			o.WithdrawCalls()
-			o.CallWrite(o.Span.Home(), &command.Close{Request: o.Identity(), Ending: command.Cancelled}, o.answered)
-		})
+		o.WithdrawCalls()
+		o.CallWrite(o.Span.Home(), &command.Close{Request: o.Identity(), Ending: command.Cancelled}, o.answered)
 	}
 }
 

@@ -1,0 +1,39 @@
+package kernel
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A named request may be tried again and again, each time at another gateway and with the same time-out, as over HTTP.
+// If a time-out ended it, then one that needs longer than a try would never end. So one that waits for no match runs on
+// and logs its outcome, which a later try finds. To the shards, that is only a cancel that arrives late.
+
+// RunOnFor is the longest that such a request outlasts its cancel.
+const RunOnFor = 5 * time.Second
+
+// mayRunOn reports whether the request is on its way to an outcome that is recorded under its name.
+func (r *Request) mayRunOn() bool {
+	_, isRead := r.operation.(reader)
+	return r.Name != "" && r.IsProbe() && !isRead && !r.Cancel &&
+		!r.waitsFor(r.Gateway.Links.IsStuck) && !slices.ContainsFunc(r.calls, isStalled)
+}
+
+func isStalled(call *link.Call) bool { return call.Waiting() && call.Stalled() }
+
+// cancelWhenHeldUp cancels a request once it may no longer run on, or at the latest at that time.
+func (c *Client) cancelWhenHeldUp(slot uint32, seq uint64, latest time.Duration) {
+	if !c.IsOpen() {
+		return
+	}
+	switch r := c.running[slot]; {
+	case r == nil || r.Seq != seq:
+	case r.mayRunOn() && c.gateway.Env.Now() < latest:
+		c.gateway.Later(0, func() { c.cancelWhenHeldUp(slot, seq, latest) })
+	default:
+		r.repeat(&wire.Request{Cancel: true})
+	}
+}
