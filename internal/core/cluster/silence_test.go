@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -180,8 +181,8 @@ func TestBeingBusyHidesNoFault(t *testing.T) {
 	}
 }
 
-// A node keeps its clients for long while it thinks that its peers are only busy. A fault must end that
-// by the time at which it would otherwise send them away.
+// A node keeps its clients for long while it thinks that its peers are only busy. A fault must end that in good time,
+// even if bytes still arrive beneath the messages.
 func TestANodeThatIsCutOffSoonStopsThinkingItsPeersOnlyBusy(t *testing.T) {
 	for name, harm := range map[string]func(r *rig, self, peer []*world.Machine){
 		"cut off":           func(r *rig, self, _ []*world.Machine) { r.Net.Isolate(self[0]) },
@@ -191,19 +192,21 @@ func TestANodeThatIsCutOffSoonStopsThinkingItsPeersOnlyBusy(t *testing.T) {
 		"mute to one peer":  func(r *rig, self, peer []*world.Machine) { r.Net.Cut(self, peer) },
 		"with a stuck peer": func(r *rig, _, _ []*world.Machine) { r.nodes[1].Life().Freeze() },
 	} {
-		t.Run(name, func(t *testing.T) {
-			r := busyCluster(t, 3)
-			r.setTransport(&wires{isBusy: true})
-			r.work(time.Second)
-			peers := r.nodes[0].Peers()
-			require.True(t, peers.AreOnlyBusy())
-			harm(r, []*world.Machine{r.nodes[0].Machine}, []*world.Machine{r.nodes[1].Machine})
-			t.Log("after", r.within(1500*time.Millisecond, "it no longer thinks so", func() bool { return !peers.AreOnlyBusy() }))
-			for range 100 {
-				r.Run(100 * time.Millisecond)
-				require.False(t, peers.AreOnlyBusy())
-			}
-		})
+		for _, c := range []struct{ silence, within time.Duration }{{math.MaxInt64, time.Second}, {0, 2800 * time.Millisecond}} {
+			t.Run(fmt.Sprint(name, " within ", c.within), func(t *testing.T) {
+				r := busyCluster(t, 3)
+				r.setTransport(&wires{silence: c.silence, isBusy: true})
+				r.work(time.Second)
+				peers := r.nodes[0].Peers()
+				require.True(t, peers.AreOnlyBusy())
+				harm(r, []*world.Machine{r.nodes[0].Machine}, []*world.Machine{r.nodes[1].Machine})
+				t.Log("after", r.within(c.within, "it no longer thinks so", func() bool { return !peers.AreOnlyBusy() }))
+				for range 100 {
+					r.Run(100 * time.Millisecond)
+					require.False(t, peers.AreOnlyBusy())
+				}
+			})
+		}
 	}
 }
 

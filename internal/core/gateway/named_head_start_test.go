@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -80,5 +82,30 @@ func TestATimeOutClosesANamedShipmentOnlyOnceItHasStalled(t *testing.T) {
 			r.hop(serve)
 			require.True(t, isClosed)
 		}
+	}
+}
+
+func TestANamedProbeRunsOnPastItsCancelUnlessAShardIsSilent(t *testing.T) {
+	for _, isSilent := range []bool{false, true} {
+		r := newRig(t, wire.LatestVersion)
+		r.areOnlyBusy = true // Otherwise the client would be sent elsewhere.
+		w := r.connect(1)
+		w.send(wire.Request{Op: wire.OpInp, Pattern: encode(tuple.Int), Name: "a", Fresh: true})
+		r.hop(func(call *leaderCall) {
+			if call.command.Kind() == command.KindHome {
+				call.answer(status(command.Done))
+			}
+		})
+		w.cancel()
+		if isSilent {
+			r.servers[0].Close()
+		} else {
+			r.pass(kernel.RunOnFor - time.Second)
+			w.expectNoReply()
+		}
+		r.pass(2 * time.Second)
+		r.links.Tick()
+		r.pass(time.Second)
+		require.EqualValues(t, errcode.Timeout, w.expectReply().Code)
 	}
 }

@@ -17,8 +17,8 @@ func (ps *Peers) Unheard() map[NodeID]string {
 	return nil
 }
 
-// AreOnlyBusy reports whether this node hears all the peers that it watches, and it or one of them is behind with its work.
-// A silent shard is then more likely slow than out of reach. It is safe from any goroutine.
+// AreOnlyBusy reports whether this node and the peers that it watches all hear each other, and it or one of them is behind
+// with its work. A silent shard is then more likely slow than out of reach. It is safe from any goroutine.
 func (ps *Peers) AreOnlyBusy() bool { return ps.areOnlyBusy.Load() }
 
 func (ps *Peers) isUnheard(p *Peer) bool {
@@ -27,7 +27,8 @@ func (ps *Peers) isUnheard(p *Peer) bool {
 
 func (ps *Peers) listUnheard() {
 	isBusy := func(p *Peer) bool { return ps.transport.IsBusy(p.Addr) }
-	ps.areOnlyBusy.Store(!slices.ContainsFunc(ps.watched, ps.isUnheard) && slices.ContainsFunc(ps.watched, isBusy))
+	isOutOfTouch := func(p *Peer) bool { return ps.isUnheard(p) || p.missesUs }
+	ps.areOnlyBusy.Store(!slices.ContainsFunc(ps.watched, isOutOfTouch) && slices.ContainsFunc(ps.watched, isBusy))
 	unheard := map[NodeID]string{}
 	if !ps.view.IsLarge() {
 		for _, member := range ps.state.Members {
