@@ -45,6 +45,9 @@ func SinceRequest(ctx context.Context) time.Duration {
 	return clock() - handlingOf(ctx).claim.FirstRequested
 }
 
+// IsSecondCopy reports whether another worker had a [Handler]'s job when its claim was made.
+func IsSecondCopy(ctx context.Context) bool { return handlingOf(ctx).claim.IsSecondCopy }
+
 // HoldsUpHandler reports whether its caller runs on a handler's own goroutine, so that a wait of its is lost to the job.
 // Jobs also wait for their saves on other goroutines, and work on meanwhile. Only the stack tells those apart.
 func HoldsUpHandler() bool {

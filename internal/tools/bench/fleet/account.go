@@ -50,6 +50,8 @@ type run struct {
 	Paused     time.Duration
 	// Unstarted is how long before Start its claim was asked for.
 	Unstarted time.Duration
+	// MayBeCopy is false if the run is known to be no second copy.
+	MayBeCopy bool
 	// Saves counts its saves, of which the last reached the position Saved. At ConfirmedAt it knew that a state of Confirmed was stored.
 	Saves                         int
 	Saved, Confirmed, ConfirmedAt time.Duration
@@ -58,8 +60,8 @@ type run struct {
 }
 
 func (r run) String() string {
-	return fmt.Sprintf("(%s on %s machine %d from %.1f to %.1f s, after a wait of %.1f s and %.1f s after its request; restored: %t, at %v; saved %v, confirmed %v)",
-		fateNames[r.Fate], healthNames[r.Health], r.Machine, r.Start.Seconds(), r.End.Seconds(), r.Waited.Seconds(), r.Unstarted.Seconds(), r.IsRestored, r.From.At, r.Saved, r.Confirmed)
+	return fmt.Sprintf("(%s on %s machine %d from %.1f to %.1f s, after a wait of %.1f s and %.1f s after its request; may be a copy: %t; restored: %t, at %v; saved %v, confirmed %v)",
+		fateNames[r.Fate], healthNames[r.Health], r.Machine, r.Start.Seconds(), r.End.Seconds(), r.Waited.Seconds(), r.Unstarted.Seconds(), r.MayBeCopy, r.IsRestored, r.From.At, r.Saved, r.Confirmed)
 }
 
 // due is when the run ends, unless it is cut short or paused again.

@@ -14,17 +14,42 @@ import (
 // Such a save skips the library's pace, so more would spoil the figures.
 const firstSaves = 16
 
+// keeper is how a run reaches its worker's saves.
+type keeper interface {
+	// saved fills in what is known of the run's claim, and returns its state, or nil.
+	saved(ctx context.Context, r *run) ([]byte, error)
+	save(ctx context.Context, state []byte) error
+	saveAndWait(ctx context.Context, state []byte) error
+	notice(ctx context.Context) <-chan struct{}
+}
+
+// libraryKeeper is that of a simulated machine.
+type libraryKeeper struct{ *host }
+
+func (k libraryKeeper) saved(ctx context.Context, r *run) ([]byte, error) {
+	r.Unstarted, r.MayBeCopy = max(r.Start-k.now()+sinceRequest(ctx), 0), isSecondCopy(ctx)
+	return saved(ctx)
+}
+
+func (libraryKeeper) save(ctx context.Context, state []byte) error { return save(ctx, state) }
+
+func (libraryKeeper) saveAndWait(ctx context.Context, state []byte) error {
+	return saveAndWait(ctx, state)
+}
+
+func (libraryKeeper) notice(ctx context.Context) <-chan struct{} { return noticeOf(ctx) }
+
 // compute stands for a job's work, and reports whether that reached its end. It gives up when the worker has no more use for the job.
-func (m *machine) compute(ctx context.Context, r *run) bool {
+func (m *machine) compute(ctx context.Context, r *run, k keeper) bool {
 	h := m.host
 	var j *savingJob
 	var notice <-chan struct{}
 	if h.saves() && r.Health != hung {
-		if j = (&savingJob{host: h, run: r}); !j.restore(ctx, m.powered) {
+		if j = (&savingJob{host: h, keeper: k, run: r}); !j.restore(ctx, m.powered) {
 			return false
 		}
 		defer j.stopConfirming()
-		notice = noticeOf(ctx)
+		notice = k.notice(ctx)
 	}
 	timer := time.NewTimer(never)
 	defer timer.Stop()
@@ -59,7 +84,8 @@ func (m *machine) compute(ctx context.Context, r *run) bool {
 
 // savingJob is a run that saves by the clock, and when its machine has notice.
 type savingJob struct {
-	host *host
+	host   *host
+	keeper keeper
 	*run
 	// confirming is nil unless a save is being waited for.
 	confirming chan confirmation
@@ -72,8 +98,7 @@ type confirmation struct{ Confirmed, ConfirmedAt time.Duration }
 func (j *savingJob) restore(ctx, powered context.Context) bool {
 	h := j.host
 	j.ID = rand.Uint64() | 1
-	j.Unstarted = max(j.Start-h.now()+sinceRequest(ctx), 0)
-	state, err := saved(ctx)
+	state, err := j.keeper.saved(ctx, j.run)
 	j.Paused = h.now() - j.Start
 	if err != nil {
 		if ctx.Err() == nil && powered.Err() == nil && !errors.Is(err, shardline.ErrClaimLost) {
@@ -106,19 +131,19 @@ func (j *savingJob) save(ctx context.Context) {
 	j.stopConfirming()
 	j.pause(func(state []byte) {
 		if j.Saves != 1+int(j.ID>>1%firstSaves) {
-			j.host.checkSave(ctx, save(ctx, state))
+			j.host.checkSave(ctx, j.keeper.save(ctx, state))
 			return
 		}
-		h, confirming, at := j.host, make(chan confirmation, 1), j.Saved
+		confirming, at := make(chan confirmation, 1), j.Saved
 		waiting, cancel := context.WithCancel(ctx)
 		j.confirming, j.cancel = confirming, cancel
-		go func() { confirming <- h.confirm(waiting, at, state) }()
+		go func() { confirming <- j.confirm(waiting, at, state) }()
 	})
 }
 
 func (j *savingJob) saveAtNotice(ctx context.Context) {
 	j.stopConfirming()
-	j.pause(func(state []byte) { j.note(j.host.confirm(ctx, j.Saved, state)) })
+	j.pause(func(state []byte) { j.note(j.confirm(ctx, j.Saved, state)) })
 }
 
 // stopConfirming returns once the library has the last state, and notes whether that has been confirmed.
@@ -136,12 +161,12 @@ func (j *savingJob) note(c confirmation) {
 	}
 }
 
-func (h *host) confirm(ctx context.Context, at time.Duration, state []byte) confirmation {
-	if err := saveAndWait(ctx, state); err != nil {
-		h.checkSave(ctx, err)
+func (j *savingJob) confirm(ctx context.Context, at time.Duration, state []byte) confirmation {
+	if err := j.keeper.saveAndWait(ctx, state); err != nil {
+		j.host.checkSave(ctx, err)
 		return confirmation{}
 	}
-	return confirmation{at, h.now()}
+	return confirmation{at, j.host.now()}
 }
 
 // checkSave fails the benchmark if a save was refused, unless its run was over.

@@ -24,7 +24,7 @@ func (t *trial) readLeftovers(ctx context.Context) error {
 	states := newStates(t.StateBytes)
 	var seen sync.Map // A job is handled again if its claim was lost.
 	read := func(ctx context.Context, job shardline.Tuple) (shardline.Effects, error) {
-		r := run{Job: job.Int(1), Start: t.now(), IsRestored: true}
+		r := run{Job: job.Int(1), Fate: unended, Start: t.now(), IsRestored: true}
 		state, err := saved(ctx)
 		if err != nil {
 			return shardline.Effects{}, err

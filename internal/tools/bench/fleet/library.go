@@ -27,6 +27,8 @@ func saved(ctx context.Context) ([]byte, error) { return shardline.ClaimOf(ctx).
 
 func sinceRequest(ctx context.Context) time.Duration { return loop.SinceRequest(ctx) }
 
+func isSecondCopy(ctx context.Context) bool { return loop.IsSecondCopy(ctx) }
+
 func noticeOf(ctx context.Context) <-chan struct{} { return shardline.Notice(ctx) }
 
 func secondCopies() []shardline.Option { return []shardline.Option{shardline.WithSecondCopies()} }

@@ -19,6 +19,7 @@ func save(context.Context, []byte) error         { return errors.ErrUnsupported 
 func saveAndWait(context.Context, []byte) error  { return errors.ErrUnsupported }
 func saved(context.Context) ([]byte, error)      { return nil, errors.ErrUnsupported }
 func sinceRequest(context.Context) time.Duration { return 0 }
+func isSecondCopy(context.Context) bool          { return false }
 func noticeOf(context.Context) <-chan struct{}   { return nil }
 func secondCopies() []shardline.Option           { return nil }
 

@@ -202,7 +202,7 @@ func (m *machine) handle(ctx context.Context, job shardline.Tuple) (shardline.Ef
 	r, ok := m.begin(slot, job.Int(1))
 	if !ok { // the fleet falls quiet while its last runs end
 		<-m.running.Done()
-	} else if isComplete := m.compute(ctx, &r); m.end(slot, r, isComplete) {
+	} else if isComplete := m.compute(ctx, &r, libraryKeeper{m.host}); m.end(slot, r, isComplete) {
 		return m.dockers[slot].Dock(job, param), nil
 	}
 	if m.running.Err() != nil {

@@ -57,13 +57,15 @@ func (s states) decode(job int64, state []byte) (p position, err error) {
 
 // checkResumes returns an error if one of a job's runs began from a state that no run had saved, or from one that was out of date.
 // A state may have been replaced since the run's claim was asked for, but nothing that such a run saves may be stored.
+// Its result may count only if a second copy has replaced the state, since any other run's claim would have ended its own.
 func checkResumes(runs []run) error {
 	for _, r := range runs {
 		isKnown := r.From == position{}
 		hasStored := r.Confirmed > r.From.At || r.ID != 0 && slices.ContainsFunc(runs, func(heir run) bool { return heir.From.Run == r.ID })
 		for _, other := range runs {
 			isKnown = isKnown || other.ID == r.From.Run && r.From.At <= other.Saved
-			if r.IsRestored && other.Confirmed > r.From.At && (other.ConfirmedAt < r.Start-r.Unstarted || other.ConfirmedAt < r.Start && hasStored) {
+			isStale := r.IsRestored && other.Confirmed > r.From.At && other.ConfirmedAt < r.Start
+			if isStale && (other.ConfirmedAt < r.Start-r.Unstarted || hasStored || r.Fate == stored && !other.MayBeCopy) {
 				return fmt.Errorf("job %d began from %v of its work at %v, but a state of %v had been confirmed at %v; its runs: %v",
 					r.Job, r.From.At, r.Start, other.Confirmed, other.ConfirmedAt, runs)
 			}

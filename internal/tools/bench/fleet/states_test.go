@@ -36,7 +36,7 @@ func TestAStateThatIsOutOfDateOrMadeUpIsFound(t *testing.T) {
 }
 
 func TestARunThatWasOvertakenBeforeItsStartMayStoreNothing(t *testing.T) {
-	second := run{ID: 1, IsRestored: true, Start: 4 * ms, Saved: 9 * ms, Confirmed: 5 * ms, ConfirmedAt: 6 * ms}
+	second := run{ID: 1, MayBeCopy: true, IsRestored: true, Start: 4 * ms, Saved: 9 * ms, Confirmed: 5 * ms, ConfirmedAt: 6 * ms}
 	late := run{ID: 2, IsRestored: true, Start: 10 * ms, Unstarted: 7 * ms, Saved: 8 * ms}
 	require.NoError(t, checkResumes([]run{second, late}))
 
@@ -45,6 +45,19 @@ func TestARunThatWasOvertakenBeforeItsStartMayStoreNothing(t *testing.T) {
 	for _, runs := range [][]run{{second, askedLater}, {second, confirmed}, {second, late, heir}} {
 		require.ErrorContains(t, checkResumes(runs), "had been confirmed")
 	}
+}
+
+func TestAnOvertakenRunMayCountOnlyBesideASecondCopy(t *testing.T) {
+	settle := func(isCopy bool, late fate) error {
+		a := newAccount(&Config{Work: Work{Duration: time.Second}, Sites: []Site{{}}})
+		a.addRun(run{ID: 1, Fate: cancelled, MayBeCopy: isCopy, IsRestored: true, Start: 4 * ms, Saved: 9 * ms, Confirmed: 5 * ms, ConfirmedAt: 6 * ms})
+		a.addRun(run{ID: 2, Fate: late, IsRestored: true, Start: 10 * ms, Unstarted: 7 * ms})
+		return a.settle(func(int64) bool { return late == unanswered })
+	}
+	require.NoError(t, settle(true, stored))
+	require.NoError(t, settle(false, refused))
+	require.ErrorContains(t, settle(false, stored), "had been confirmed")
+	require.ErrorContains(t, settle(false, unanswered), "had been confirmed", "only its results show that it has counted")
 }
 
 // A hundred seconds are paid for, so each is 1%.
