@@ -1,6 +1,6 @@
 // Package meter accounts for the paid time of a worker's slots. It has no clock, and makes no requests.
 //
-// A run's time is open until its claim ends, or a save of it is stored. All time outside runs is idle, and this
+// A run's time is open until its claim ends, or a save of it is sent. All time outside runs is idle, and this
 // file decides whether that is the end's or an outage's. speed.go finds out whether the machine is slow.
 package meter
 

@@ -34,11 +34,11 @@ func TestARunIsOpenUntilItIsSavedOrBooked(t *testing.T) {
 	saves := m.NewSaves(true)
 	saves.Paused(2 * s)
 	requireSeconds(t, m, 10*s, bill.Times{bill.Open: 7, bill.Saving: 2, bill.Idle: 11})
-	saves.Stored(8 * s)
+	saves.Sent(8 * s)
 	r := m.End(1*s, 11*s)
 	r.Saves = saves
 	m.Book(&r, bill.Machines)
-	saves.Stored(10 * s) // Its answer has come too late.
+	saves.Sent(10 * s) // It has come too late.
 	m.Book(&r, bill.Failures)
 	requireSeconds(t, m, 11*s, bill.Times{bill.Saved: 6, bill.Saving: 2, bill.Machines: 2, bill.Idle: 12})
 }
@@ -47,7 +47,7 @@ func TestABeatenCopyLosesWhatItHasSaved(t *testing.T) {
 	m := NewPool(1, 0).NewMeter()
 	m.Begin(0, true)
 	saves := m.NewSaves(false)
-	saves.Stored(4 * s)
+	saves.Sent(4 * s)
 	r := m.End(0, 5*s)
 	r.Saves = saves
 	m.BookBeaten(&r)

@@ -88,22 +88,38 @@ func (m *Meter) decide(r *Run) micros {
 type Saves struct {
 	meter     *Meter
 	isResumed bool
-	// The pool's lock guards the rest. kept is the run's own work in its last stored save, and paused its time for saving and restoring.
-	kept, paused micros
-	isDecided    bool
+	// The pool's lock guards the rest. kept is the run's own work in its last save, and paused its time for saving and restoring.
+	// unconfirmed is the part of kept that the save on its way has added.
+	kept, paused, unconfirmed micros
+	isDecided                 bool
 }
 
 // NewSaves is for a run that is under way. It is resumed if it began from a save.
 func (m *Meter) NewSaves(isResumed bool) *Saves { return &Saves{meter: m, isResumed: isResumed} }
 
-// Stored says that the cluster has the state which the run had after this long. It does nothing if s is nil.
-func (s *Saves) Stored(after time.Duration) {
+// Sent says that the state which the run had after this long is on its way. It counts as stored from now on, because a node
+// that hears the next report has also got the state, and stores it even if the worker does not live to hear that. It does nothing if s is nil.
+func (s *Saves) Sent(after time.Duration) {
 	s.change(func() {
-		gain := max(after.Microseconds()-s.paused-s.kept, 0)
-		s.kept += gain
-		s.meter.booked[bill.Saved] += gain
-		s.meter.decided += gain
+		s.unconfirmed = max(after.Microseconds()-s.paused-s.kept, 0)
+		s.keep(s.unconfirmed)
 	})
+}
+
+// Answered takes that back, unless the state was stored. It does nothing if s is nil.
+func (s *Saves) Answered(isStored bool) {
+	s.change(func() {
+		if !isStored {
+			s.keep(-s.unconfirmed)
+		}
+		s.unconfirmed = 0
+	})
+}
+
+func (s *Saves) keep(gain micros) {
+	s.kept += gain
+	s.meter.booked[bill.Saved] += gain
+	s.meter.decided += gain
 }
 
 // Paused says that the run has waited for a state to be fetched or stored. It does nothing if s is nil.

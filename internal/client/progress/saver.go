@@ -278,6 +278,7 @@ func (s *Saver) send(runs []*Run, linger time.Duration) {
 	saves := make([]wire.Save, len(runs))
 	for i, r := range runs {
 		d := r.sending
+		r.start.Meter.Sent(d.after)
 		saves[i] = wire.Save{Claim: r.claim.ID.Secret, Serial: d.serial, RanMillis: d.ranMillis, Value: d.value}
 		if d.value == nil {
 			saves[i].State = d.data
@@ -295,10 +296,10 @@ func (s *Saver) hear(runs []*Run, errs []error) {
 		d, err := r.sending, errs[i]
 		r.sending, r.retryAt = nil, 0
 		r.pacer.answered(now)
+		r.start.Meter.Answered(err == nil)
 		switch {
 		case err == nil:
 			r.noteMovement()
-			r.start.Meter.Stored(d.after)
 			if r.stored = d.serial; r.parting > 0 && r.stored >= r.parting && r.start.Part != nil {
 				r.start.Part()
 			}

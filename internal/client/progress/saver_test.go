@@ -15,6 +15,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/client/meter"
+	"github.com/shardline/shardline/internal/protocol/bill"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -315,5 +317,25 @@ func TestOnlyAStateThatNobodyWaitsForMayLinger(t *testing.T) {
 		c.with(func() { require.Equal(t, longestLinger, c.linger) })
 		require.NoError(t, r.SaveAndWait(t.Context(), Bytes([]byte("2"))))
 		c.with(func() { require.Zero(t, c.linger) })
+	})
+}
+
+func TestAStateCountsAsSavedWhileItIsOnItsWay(t *testing.T) {
+	forEachSize(t, func(t *testing.T, c *fakeCluster, state func(int) State) {
+		m := meter.NewPool(1, 0).NewMeter()
+		m.Begin(0, false)
+		run := c.begin(1, Start{Meter: m.NewSaves(false)})
+		saved := func() int64 { synctest.Wait(); return m.Read(c.age(), meter.Supplied).Account.Times[bill.Saved] }
+		c.latency = time.Second
+
+		time.Sleep(10 * time.Second)
+		require.NoError(t, run.Save(state(1)))
+		time.Sleep(c.latency / 2)
+		require.EqualValues(t, 10_000, saved(), "the worker may go before the answer comes")
+
+		time.Sleep(19500 * time.Millisecond)
+		c.refuse(errcode.DiskFull)
+		require.Error(t, run.SaveAndWait(t.Context(), state(2)))
+		require.EqualValues(t, 10_000, saved())
 	})
 }
