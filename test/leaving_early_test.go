@@ -2,8 +2,7 @@ package test
 
 import (
 	"context"
-	"errors"
-	"sync/atomic"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,61 +10,153 @@ import (
 
 	sl "github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/sys/pace"
+	"github.com/shardline/shardline/internal/tools/localcluster"
+	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
 
+// stayers is how many workers a node keeps.
+const stayers = 8
+
+// newSpaceOnOneNode has one gateway decide for all the workers, so that the number which stay is known.
+func newSpaceOnOneNode(t *testing.T) *space {
+	t.Parallel()
+	return newSpaceAt(t, clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 2}).Addrs(), nil)
+}
+
+// startSpare starts a worker that may leave early, and returns once each of its slots has a job.
+func (s *space) startSpare(slots int, opts ...sl.Option) (p *puppet, runs []*puppetRun) {
+	p = s.startPuppetAhead("spare", intJobs, append(opts, sl.WithSlots(slots), sl.WithTries(1), sl.WithSecondCopies(), sl.UntilDone())...)
+	for range slots {
+		runs = append(runs, p.next())
+	}
+	return p, runs
+}
+
+// pause keeps idle slots from taking copies, and the jobs that are handed on. Otherwise chance would decide which worker runs what.
+func (s *space) pause() {
+	_, err := s.Pause(s.ctx, intJobs)
+	require.NoError(s.t, err)
+}
+
+func (r *puppetRun) keepSaving() {
+	for pace.Sleep(r.ctx, 50*time.Millisecond) {
+		_ = sl.ClaimOf(r.ctx).Save(r.ctx, []byte("begun")) // A refusal ends ctx.
+	}
+}
+
+type departure struct {
+	worker *puppet
+	err    error
+}
+
 func TestSpareWorkersLeaveOnlyAtTheEndAndHandTheirJobsOn(t *testing.T) {
-	const workers, slots, lastJobs = 36, 4, 24
-	s := newSpace(t, nil)
-	require.NoError(t, s.OutMany(s.ctx, manyJobs(workers*slots)))
-	s.out("earlier", 0)
-
-	// Every slot runs a job that keeps saving. Those below the limit go on.
-	var limit, saving, handedOn atomic.Int64
-	limit.Store(workers * slots)
-	work := func(ctx context.Context, job sl.Tuple) (sl.Effects, error) {
-		claim := sl.ClaimOf(ctx)
-		if state, err := claim.Saved(ctx); err != nil {
-			return sl.Effects{}, err
-		} else if state == nil {
-			if err := claim.SaveAndWait(ctx, []byte("begun")); err != nil {
-				return sl.Effects{}, err
+	t.Parallel()
+	const workers, slots = 16, 4
+	earlier := sl.Pattern{"earlier", sl.Int}
+	for name, obstacle := range map[string]struct {
+		add     func(*space) error
+		pattern sl.Pattern
+	}{
+		"an earlier stage has work": {func(s *space) error { return s.Out(s.ctx, sl.Tuple{"earlier", 1}) }, earlier},
+		"a job is delayed":          {func(s *space) error { return s.Out(s.ctx, job(-1), sl.WithDelay(time.Hour)) }, sl.Pattern{"job", -1}},
+		"more jobs wait than the others have room for": {func(s *space) error {
+			return s.OutMany(s.ctx, slices.Repeat([]sl.Tuple{job(-1)}, workers*slots))
+		}, sl.Pattern{"job", -1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSpaceOnOneNode(t)
+			s.out("earlier", 0)
+			require.NoError(t, s.claim(earlier).Finish(s.ctx, sl.Effects{}))
+			require.NoError(t, s.OutMany(s.ctx, manyJobs(workers*slots)))
+			fleet, left := map[*puppet][]*puppetRun{}, make(chan departure, workers)
+			for range workers {
+				p, runs := s.startSpare(slots, sl.After(earlier))
+				fleet[p] = runs
 			}
-			saving.Add(1)
-		}
-		for job.Int(1)%(workers*slots/lastJobs)*lastJobs < limit.Load() && pace.Sleep(ctx, 100*time.Millisecond) {
-			_ = claim.Save(ctx, []byte(time.Now().String())) // A refusal ends ctx.
-		}
-		if ctx.Err() != nil && !errors.Is(context.Cause(ctx), sl.ErrClaimLost) {
-			handedOn.Add(1)
-		}
-		return sl.Effects{Outs: []sl.Tuple{{"result", job[1], ""}}}, ctx.Err()
-	}
-	ended := make(chan error, workers)
-	for range workers {
-		worker := s.another()
-		go func() {
-			ended <- worker.Work(s.ctx, intJobs, work, sl.WithSlots(slots), sl.WithTries(1), sl.WithSecondCopies(), sl.UntilDone(), sl.After(sl.Pattern{"earlier", sl.Int}))
-		}()
-	}
-	require.Eventually(t, func() bool { return saving.Load() == workers*slots }, maxWait, 10*time.Millisecond)
-	limit.Store(1)
-	require.Never(t, func() bool { return len(ended) > 0 }, 3*time.Second, 50*time.Millisecond, "a worker has left while an earlier stage had work")
+			s.pause()
+			require.NoError(t, obstacle.add(s))
 
-	_, err := s.In(s.ctx, sl.Pattern{"earlier", sl.Int})
-	require.NoError(t, err)
-	err = receive(s, ended)
-	require.ErrorIs(t, err, sl.ErrNotNeeded)
-	require.ErrorIs(t, err, sl.ErrTimeout)
-	require.Never(t, func() bool { return len(ended) >= workers-8 }, 3*time.Second, 50*time.Millisecond, "too few workers have stayed")
-	require.Positive(t, handedOn.Load(), "only idle workers have left")
+			// Each worker keeps one job, so none can leave without handing that on.
+			for p, runs := range fleet {
+				require.NoError(t, sl.ClaimOf(runs[0].ctx).SaveAndWait(s.ctx, []byte("begun")))
+				go runs[0].keepSaving()
+				for _, run := range runs[1:] {
+					run.end <- nil
+				}
+				go func() { left <- departure{p, <-p.ended} }()
+			}
+			require.Never(t, func() bool { return len(left) > 0 }, 3*time.Second, 50*time.Millisecond, "a worker has left too soon")
 
-	limit.Store(0)
-	for range workers - 1 {
-		if err := receive(s, ended); err != nil {
-			require.ErrorIs(t, err, sl.ErrNotNeeded)
+			_, err := s.Cancel(s.ctx, obstacle.pattern)
+			require.NoError(t, err)
+			for range workers - stayers {
+				gone := receive(s, left)
+				require.ErrorIs(t, gone.err, sl.ErrNotNeeded)
+				require.ErrorIs(t, gone.err, sl.ErrTimeout)
+				require.NotErrorIs(t, context.Cause(fleet[gone.worker][0].ctx), sl.ErrClaimLost, "its job was not handed on")
+				delete(fleet, gone.worker)
+			}
+			require.Never(t, func() bool { return len(left) > 0 }, 2*time.Second, 50*time.Millisecond, "too few workers have stayed")
+			s.requireCounts(intJobs, sl.Counts{Waiting: workers - stayers, Claimed: stayers})
+
+			for _, runs := range fleet {
+				runs[0].end <- nil
+			}
+			s.awaitCounts(intJobs, sl.Counts{Waiting: workers - stayers})
+			_, err = s.Unpause(s.ctx, intJobs)
+			require.NoError(t, err)
+			for p := range fleet {
+				go p.finishResumedRuns()
+			}
+			for range stayers {
+				require.NoError(t, receive(s, left).err)
+			}
+			s.requireCounts(intJobs, sl.Counts{})
+			require.Len(t, s.scan(namedResults), workers*slots)
+		})
+	}
+}
+
+// finishResumedRuns ends each further run at once. One that has started over fails, which parks its job.
+func (p *puppet) finishResumedRuns() {
+	for {
+		select {
+		case run := <-p.runs:
+			state, err := sl.ClaimOf(run.ctx).Saved(run.ctx)
+			if err == nil && state == nil {
+				err = errPoison
+			}
+			select {
+			case run.end <- err:
+			case <-run.ctx.Done():
+			}
+		case <-p.ctx.Done():
+			return
 		}
 	}
-	s.requireCounts(intJobs, sl.Counts{})
-	require.Len(t, s.scan(namedResults), workers*slots)
-	require.EqualValues(t, workers*slots, saving.Load(), "a job has started over")
+}
+
+func TestASpareWorkerLeavesItsJobToTheSecondCopy(t *testing.T) {
+	s := newSpaceOnOneNode(t)
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(1+stayers)))
+	spare, runs := s.startSpare(1)
+	first := sl.ClaimOf(runs[0].ctx)
+	require.NoError(t, first.SaveAndWait(s.ctx, []byte("begun")))
+	var others []*puppetRun
+	for range stayers {
+		_, own := s.startSpare(1)
+		others = append(others, own...)
+	}
+	copier := s.startPuppet("copy", sl.Pattern(first.Tuple), sl.WithSecondCopies())
+	second := copier.next()
+	require.NoError(t, sl.ClaimOf(second.ctx).SaveAndWait(s.ctx, []byte("ahead")))
+	s.pause()
+
+	go runs[0].keepSaving()
+	for _, run := range others {
+		run.end <- nil
+	}
+	require.ErrorIs(t, receive(s, spare.ended), sl.ErrNotNeeded)
+	require.Equal(t, sl.JobFinished, copier.end(second, nil).Outcome)
+	require.Len(t, s.scan(namedResults), 1+stayers)
 }

@@ -31,11 +31,16 @@ type puppetRun struct {
 
 // startPuppet gives the worker a connection of its own. Each result has its name.
 func (s *space) startPuppet(name string, jobs sl.Pattern, opts ...sl.Option) *puppet {
+	return s.startPuppetAhead(name, jobs, append(opts, sl.WithAhead(0))...)
+}
+
+// startPuppetAhead lets the worker work ahead, as it does by default.
+func (s *space) startPuppetAhead(name string, jobs sl.Pattern, opts ...sl.Option) *puppet {
 	p := &puppet{space: s.another(), runs: make(chan *puppetRun, 16), reports: make(chan sl.JobReport, 64), ended: make(chan error, 1)}
 	working, stop := context.WithCancel(s.ctx)
 	p.stop = stop
 	s.t.Cleanup(stop)
-	opts = append(opts, sl.WithAhead(0), sl.WithObserver(func(r sl.JobReport) { p.reports <- r }))
+	opts = append(opts, sl.WithObserver(func(r sl.JobReport) { p.reports <- r }))
 	go func() {
 		p.ended <- p.Work(working, jobs, func(ctx context.Context, job sl.Tuple) (sl.Effects, error) {
 			run := &puppetRun{ctx, make(chan error)}

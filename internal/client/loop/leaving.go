@@ -13,9 +13,10 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// A loop with second copies that runs until done offers to leave while it has idle slots. Its node takes the offer if other
-// workers have room to spare (gateway/fleets/leaving.go). The loop then makes sure that only running jobs are left of its
-// campaign, and starts no more. Each of its own goes back once its next save is stored, so that no work is lost.
+// A loop with second copies that runs until done offers to leave in each report. Its node takes the offer if other
+// workers have room to spare (gateway/fleets/leaving.go). The loop then makes sure that they have room for all that is left of its
+// campaign, and starts no more. Each of its jobs goes back once its next save is stored, so that no work is lost, or once
+// that save shows that a second copy has taken the job over.
 
 // ErrNotNeeded is why such a loop has ended.
 var ErrNotNeeded = errors.New("this worker is no longer needed, since others have room for the last jobs")
@@ -57,22 +58,26 @@ func (l *loop) noteIfFed(effects claimed.Effects) {
 // offerToLeave returns nil if the loop has no such offer.
 func (l *loop) offerToLeave() *bill.Offer {
 	isLeaving := l.departure.isPermitted.Load()
-	if !isLeaving && (!l.mayLeave() || l.blocked.Load() == 0 || l.claiming.Err() != nil) {
+	if !isLeaving && (!l.mayLeave() || l.claiming.Err() != nil) {
 		return nil
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return &bill.Offer{Held: uint32(l.held), IsLeaving: isLeaving}
+	held := l.held
+	if !isLeaving && l.blocked.Load() == 0 { // A slot that asks for no job has no room for one.
+		held = max(held, int64(l.Slots))
+	}
+	return &bill.Offer{Held: uint32(held), IsLeaving: isLeaving}
 }
 
 // leaveIfAtEnd follows a node's leave.
-func (l *loop) leaveIfAtEnd() {
+func (l *loop) leaveIfAtEnd(room uint64) {
 	d := &l.departure
 	if d.isPermitted.Swap(true) {
 		return
 	}
 	go func() {
-		if permittedAt := clock(); !l.hasOnlyRunningJobs() || clock()-permittedAt > permitLife {
+		if permittedAt := clock(); !l.isAtEnd(room) || clock()-permittedAt > permitLife {
 			d.isPermitted.Store(false)
 			return
 		}
@@ -82,8 +87,9 @@ func (l *loop) leaveIfAtEnd() {
 	}()
 }
 
-// hasOnlyRunningJobs waits for the earlier stages. It then reports whether no job is waiting, delayed or being loaded.
-func (l *loop) hasOnlyRunningJobs() bool {
+// isAtEnd waits for the earlier stages. It then reports whether no job is delayed or being loaded, and at most room are waiting.
+// Some always are while a large fleet shrinks, since each job that is handed on waits for a moment.
+func (l *loop) isAtEnd(room uint64) bool {
 	if earlier := l.Stages[:len(l.Stages)-1]; len(earlier) > 0 {
 		if _, err := l.space.judge(l.claiming, 0, &Campaign{Stages: earlier, AllowParked: true}, expectingJobs(time.Now())); err != nil {
 			return false
@@ -96,10 +102,10 @@ func (l *loop) hasOnlyRunningJobs() bool {
 		return false
 	}
 	jobs, err := l.space.Call(ctx, &wire.Request{Op: wire.OpCount, Pattern: l.jobs.Encoded})
-	return err == nil && jobs.Count+jobs.Delayed == 0
+	return err == nil && jobs.Count <= room && jobs.Delayed == 0
 }
 
-// partAfterSave stops a run whose state has been stored since the notice, unless its loop is to wait for it.
+// partAfterSave stops a run that has nothing more to save before its worker goes, unless its loop is to wait for it.
 func (h *handling) partAfterSave() {
 	if l := h.loop; l.Grace > 0 || l.GraceOver != nil || l.departure.hasBegun.Load() {
 		h.part()

@@ -35,6 +35,7 @@ func ProgressOf(ctx context.Context) (*progress.Run, error) {
 	}
 	start := progress.Start{At: time.Now().Add(h.started - clock()), Notice: h.loop.departure.parting.Done(), Part: h.partAfterSave}
 	start.Meter = h.loop.meter.NewSaves(h.claim.Saved != nil)
+	start.IsSpare = &h.loop.departure.hasBegun
 	run := h.claim.Progress(start)
 	h.progress.Store(run)
 	return run, nil

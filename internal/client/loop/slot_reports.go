@@ -143,7 +143,7 @@ func (l *loop) sendSlotReport(patience context.Context, report wire.SlotReport, 
 	var advice bill.Advice
 	if err == nil && len(reply.Body) > 0 && wire.Decode(reply.Body, &advice) == nil {
 		if l.meter.Hear(advice, reply.Stamp); advice.MayLeave {
-			l.leaveIfAtEnd()
+			l.leaveIfAtEnd(advice.Room)
 		}
 	}
 	return cmp.Or(fromMillis(advice.PeriodMillis), usualPeriod)

@@ -2,6 +2,7 @@ package progress
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -81,6 +82,8 @@ type Start struct {
 	Notice <-chan struct{}
 	// Part, unless it is nil, is called once such a save is stored, and before anybody hears of that. It must not block or use the run.
 	Part func()
+	// IsSpare, unless it is nil, is set once the worker leaves early. Part then also follows a save that a second copy has shadowed.
+	IsSpare *atomic.Bool
 	// Meter, unless it is nil, hears what the run has stored, and how long it has waited.
 	Meter *meter.Saves
 }
@@ -159,6 +162,14 @@ func (r *Run) NotePause(since time.Time) { r.start.Meter.Paused(time.Since(since
 func (r *Run) noteMovement() {
 	if r.isFlushed.Load() {
 		r.saver.movedAt.Store(int64(r.saver.age()))
+	}
+}
+
+// noteShadowed leaves the job to its second copy if the worker is leaving. The run could otherwise keep its machine until the job ends.
+func (r *Run) noteShadowed(serial uint64) {
+	if r.shadowings++; r.start.IsSpare != nil && r.start.IsSpare.Load() {
+		r.parting = cmp.Or(r.parting, serial)
+		r.start.Part()
 	}
 }
 

@@ -307,7 +307,7 @@ func (s *Saver) hear(runs []*Run, errs []error) {
 			s.endRun(r)
 		case errcode.Is(err, errcode.Shadowed), errcode.Is(err, errcode.NoValue) && !d.hasLostValue:
 			if d.hasLostValue = errcode.Is(err, errcode.NoValue); !d.hasLostValue {
-				r.shadowings++
+				r.noteShadowed(d.serial)
 			}
 			if r.retryAt = max(now+retryPause, r.pacer.due(d.size)); r.waiting == nil {
 				r.waiting, d = d, nil

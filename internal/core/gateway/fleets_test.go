@@ -132,16 +132,27 @@ func TestAMachineThatHadHungIsBookedAsSlowWhenItGoes(t *testing.T) {
 
 func TestOnlyTheLoopsThatAFleetCanSpareMayLeave(t *testing.T) {
 	const loops = 20
+	after := func(id uint64, change func(*wire.SlotReport)) func(*wire.SlotReport) {
+		return func(r *wire.SlotReport) {
+			if r.Account.ID > id {
+				change(r)
+			}
+		}
+	}
 	for name, c := range map[string]struct {
 		held   uint32
 		change func(*wire.SlotReport)
 		want   int
 	}{
 		"all are idle":              {0, func(*wire.SlotReport) {}, loops - 8},
-		"the rest must have room":   {2, func(*wire.SlotReport) {}, 5},
-		"over half are busy":        {3, func(*wire.SlotReport) {}, 0},
+		"the rest must have room":   {2, func(*wire.SlotReport) {}, 7},
+		"a fifth must stay idle":    {3, func(*wire.SlotReport) {}, 1},
+		"all are full":              {4, func(*wire.SlotReport) {}, 0},
 		"one has another tag":       {0, func(r *wire.SlotReport) { r.Tag = map[bool]string{true: "v2"}[r.Account.ID == 1] }, 0},
 		"none has finished a job":   {0, func(r *wire.SlotReport) { r.Account.Times = bill.Times{} }, 0},
+		"the last eight have hung":  {0, after(12, func(r *wire.SlotReport) { r.Account.Times = bill.Times{} }), loops - 8},
+		"the last eight are slow":   {0, after(12, func(r *wire.SlotReport) { r.Account.Times[bill.Slow] = 9_000_000 }), loops - 8},
+		"all but eight are full":    {0, after(8, func(r *wire.SlotReport) { r.Offer.Held = 4 }), 7},
 		"most have made no offer":   {0, func(r *wire.SlotReport) { r.Offer = map[bool]*bill.Offer{true: r.Offer}[r.Account.ID <= 9] }, 1},
 		"the others are going away": {0, func(r *wire.SlotReport) { r.Offer.IsLeaving = r.Offer.IsLeaving || r.Account.ID > 9 }, 1},
 	} {
@@ -160,9 +171,34 @@ func TestOnlyTheLoopsThatAFleetCanSpareMayLeave(t *testing.T) {
 				require.NoError(t, wire.Decode(workers[i].expectReply().Body, &advice))
 				if advice.MayLeave {
 					dismissed[i] = true
+					require.Positive(t, advice.Room, name)
+				} else if times := report.Account.Times; round == 2 && c.want > 0 && !dismissed[i] {
+					require.Greater(t, times[bill.Finished], times[bill.Slow], "%s, and one of them stays", name)
 				}
 			}
 		}
 		require.Len(t, dismissed, c.want, name)
 	}
+}
+
+// The loops that have taken a leaver's jobs still look idle until their next reports.
+func TestJobsThatWereHandedOnKeepTheirRoomForAWhile(t *testing.T) {
+	r := newRig(t, wire.LatestVersion)
+	offer := func(w *worker, id uint64, o bill.Offer) bool {
+		report := oldLoop(2)
+		report.Account.ID, report.Account.Times[bill.Saved], report.Slots, report.Busy, report.Offer = id, 1, 8, float64(o.Held), &o
+		w.reportSlots(report)
+		var advice bill.Advice
+		require.NoError(t, wire.Decode(w.expectReply().Body, &advice))
+		return advice.MayLeave
+	}
+	for id := range uint64(8) {
+		require.False(t, offer(r.connect(1+id), 1+id, bill.Offer{Held: 5}))
+	}
+	first, second := r.connect(9), r.connect(10)
+	require.True(t, offer(first, 9, bill.Offer{Held: 8}))
+	offer(first, 9, bill.Offer{IsLeaving: true})
+	require.False(t, offer(second, 10, bill.Offer{Held: 8}))
+	r.pass(6 * time.Second)
+	require.True(t, offer(second, 10, bill.Offer{Held: 8}))
 }

@@ -363,8 +363,9 @@ func (m *model) offer(behind *Job, found *Findings, waited uint64) bool {
 		}
 		j := m.running[behind.Holder]
 		if j.copy != nil && (j.copy.hasSaved || m.known.Ousts(behind)) {
-			m.end(j.holder)
-			j.ended++
+			if m.end(j.holder); !m.known.movesOn(behind) {
+				j.ended++
+			}
 		} else if j.copy != nil {
 			m.end(j.copy)
 		}

@@ -42,7 +42,7 @@ type Job struct {
 	Copy uint64
 	// Copier is the client of the latest copy. Since is that copy's age, or the time since it ended.
 	Copier, Since uint64
-	// Ended counts its copies that have ended.
+	// Ended counts its copies that have ended, but for those that had saved and were moved on or handed on.
 	Ended uint32
 }
 
@@ -61,6 +61,8 @@ var Unknown = Limits{Late: Never, Quiet: Never}
 // Both waits double with each copy, so a job that is merely long, or whose copies all fail, gets few.
 func (l Limits) Wants(job *Job) bool {
 	switch {
+	case l.movesOn(job):
+		return true
 	case l.Ousts(job):
 		return job.Since>>job.Ended > max(l.Late/4, leastMillis)
 	case job.Copy != 0:
@@ -74,8 +76,15 @@ func (l Limits) Wants(job *Job) bool {
 
 // Ousts reports whether a further copy would replace the job's first run, and not its copy. The copy may be healthy and
 // merely long, or on a sick machine too, and nothing tells which. Giving up a sick holder covers both, so it need not wait.
-// Jobs that save need no such rule, since a copy that is replaced keeps its progress.
-func (l Limits) Ousts(job *Job) bool { return job.Copy != 0 && job.IsOnSickWorker && l.Quiet == Never }
+func (l Limits) Ousts(job *Job) bool {
+	return l.movesOn(job) || job.Copy != 0 && job.IsOnSickWorker && l.Quiet == Never
+}
+
+// movesOn reports whether a late job's copy has saved a quarter of the job's time. It may be on a slow machine, which its saves do not
+// show. A further copy begins from them, so it costs little, and no machine delays the job by more. The waits grow with the job.
+func (l Limits) movesOn(job *Job) bool {
+	return job.Copy != 0 && job.Spent > l.Late && job.Since > job.Silence+max(job.Spent/4, leastMillis)
+}
 
 // IsSlow reports whether a job is behind for another reason than its silence or a lost connection. A copy that is made only for those yields to its holder's next save.
 func (l Limits) IsSlow(job *Job) bool {

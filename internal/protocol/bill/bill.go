@@ -75,7 +75,7 @@ type Speed struct {
 
 // Offer is a loop's offer to leave. Until then, its idle slots can take the jobs of others that do.
 type Offer struct {
-	// Held counts its jobs now.
+	// Held counts its jobs now. It is at least its slots if none of those waits for a job.
 	Held uint32 `msg:"held,omitempty"`
 	// IsLeaving is set once the offer has been taken.
 	IsLeaving bool `msg:"leaving,omitempty"`
@@ -91,6 +91,7 @@ type Advice struct {
 	UsualMicros uint64 `msg:"usual_us,omitempty"`
 	// IsBusy says that some job of its space is running.
 	IsBusy bool `msg:"busy,omitempty"`
-	// MayLeave takes its Offer.
-	MayLeave bool `msg:"may_leave,omitempty"`
+	// MayLeave takes its Offer, unless more than Room jobs are waiting. The loops that stay can take that many besides its own.
+	MayLeave bool   `msg:"may_leave,omitempty"`
+	Room     uint64 `msg:"room,omitempty"`
 }

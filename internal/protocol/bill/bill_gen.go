@@ -104,8 +104,8 @@ func (z *Account) Msgsize() (s int) {
 func (z *Advice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.TroubleMillis == 0 {
 		zb0001Len--
@@ -122,6 +122,10 @@ func (z *Advice) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.MayLeave == false {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.Room == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -150,6 +154,11 @@ func (z *Advice) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "may_leave"
 			o = append(o, 0xa9, 0x6d, 0x61, 0x79, 0x5f, 0x6c, 0x65, 0x61, 0x76, 0x65)
 			o = msgp.AppendBool(o, z.MayLeave)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "room"
+			o = append(o, 0xa4, 0x72, 0x6f, 0x6f, 0x6d)
+			o = msgp.AppendUint64(o, z.Room)
 		}
 	}
 	return
@@ -203,6 +212,12 @@ func (z *Advice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "MayLeave")
 				return
 			}
+		case "room":
+			z.Room, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Room")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -217,7 +232,7 @@ func (z *Advice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Advice) Msgsize() (s int) {
-	s = 1 + 10 + msgp.Uint64Size + 11 + msgp.Uint64Size + 9 + msgp.Uint64Size + 5 + msgp.BoolSize + 10 + msgp.BoolSize
+	s = 1 + 10 + msgp.Uint64Size + 11 + msgp.Uint64Size + 9 + msgp.Uint64Size + 5 + msgp.BoolSize + 10 + msgp.BoolSize + 5 + msgp.Uint64Size
 	return
 }
 

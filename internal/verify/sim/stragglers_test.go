@@ -230,3 +230,54 @@ func TestAFurtherCopyReplacesASickHolderAndNotItsCopy(t *testing.T) {
 		l.require(isInForce(long) && !slices.ContainsFunc(holders, isInForce) && l.claimed() == 1, "the healthy run was given up", l.openCalls)
 	})
 }
+
+// A slow machine saves as often as a healthy one, so only a further copy can tell them apart.
+func TestALateJobMovesOnFromCopiesThatSaveAndAHungOneIsStillReplacedSoon(t *testing.T) {
+	playStragglers(t, func(l *leaseScript) {
+		first := l.claim(withCopies)
+		stop := l.keepSaving(l.worker, first, 0)
+		l.pass(time.Minute)
+		stop()
+		l.finish(first)
+		stop = l.keepSaving(l.worker, l.claim(withCopies), 0)
+		l.pass(time.Minute)
+		for hop, spent := 0, time.Minute; hop < 6; hop, spent = hop+1, spent*3/2 {
+			c := l.newClientAt(l.other)
+			claim := l.requireCopy(l.claimOrCopy(c), spent/2)
+			stop()
+			stop = l.keepSaving(c, claim, spent)
+		}
+		l.requireCopy(l.claimOrCopy(l.newClientAt(l.other)), 10*time.Minute)
+		l.requireCopy(l.claimOrCopy(l.newClientAt(l.other)), 20*time.Second)
+	})
+}
+
+// keepSaving saves every second, as a run that has resumed after so much time.
+func (l *leaseScript) keepSaving(c *client, claim wire.ClaimID, spent time.Duration) (stop func()) {
+	isStopped := false
+	l.Spawn(func(t *world.Task) {
+		for serial := uint64(1); !isStopped; serial++ {
+			save := wire.Save{Claim: claim.Secret, Serial: serial, RanMillis: uint64(spent.Milliseconds()) + 1000*serial}
+			c.must(t, wire.Request{Op: wire.OpSettle, Shard: claim.Shard, Saves: []wire.Save{save}})
+			t.Sleep(time.Second, time.Second)
+		}
+	})
+	return func() { isStopped = true }
+}
+
+// While a fleet shrinks, a job's copies are handed on again and again. A wait that doubled with each would outlast the campaign.
+func TestCopiesThatAreHandedOnDoNotDelayTheNext(t *testing.T) {
+	playStragglers(t, func(l *leaseScript) {
+		l.straggle(func() {})
+		for range 12 {
+			c := l.newClientAt(l.other)
+			second := l.requireCopy(l.claimOrCopy(c), 10*time.Second)
+			require.NoError(t, l.save(c, second, 1))
+			c.must(l.task, wire.Request{Op: wire.OpSettle, Shard: second.Shard, Groups: []wire.Group{{Ending: wire.EndReturn, Claims: []uint64{second.Secret}}}})
+			c.forget(heldJob{claim: second})
+			l.claim(withCopies)
+		}
+		l.requireCopy(l.claimOrCopy(l.newClientAt(l.other)), 10*time.Second) // It hangs, as its holder does.
+		l.requireCopy(l.claimOrCopy(l.newClientAt(l.other)), 10*time.Second)
+	})
+}

@@ -148,6 +148,7 @@ func (g *Room) HearSlotReport(c *kernel.Client, r *wire.Request, answer func(bod
 	advice := bill.Advice{PeriodMillis: uint64(l.period.Milliseconds())}
 	if i := slices.IndexFunc(g.loops[c], func(known *loop) bool { return known.Loop == l.Loop }); i >= 0 {
 		advice.TroubleMillis = uint64((g.trouble - g.loops[c][i].trouble).Milliseconds())
+		g.noteHandedOn(g.loops[c][i], l)
 		g.leave(g.loops[c][i])
 		g.loops[c] = slices.Delete(g.loops[c], i, i+1)
 	} else if len(g.loops[c]) == mostLoopsOfClient {
@@ -168,7 +169,7 @@ func (g *Room) HearSlotReport(c *kernel.Client, r *wire.Request, answer func(bod
 		g.Later(postWait, release)
 		return
 	}
-	advice.MayLeave = l.dismissIfSpare()
+	advice.Room, advice.MayLeave = l.dismissIfSpare()
 	g.enter(c, l)
 	g.Later(patienceFor(l.period), func() { g.freeze(l) })
 	if box := g.outboxFor(l); box != nil {

@@ -36,8 +36,8 @@ func (m *Machine) claimCopy(c *command.ClaimCopy, _ *command.Pick) command.Outco
 	second := m.claims.get(c.Secret)
 	second.comebacks = holder.comebacks
 	m.claims.markAsCopy(second)
-	isPromoted := holder.Secret() != c.Holder
-	if pair = m.pairOf(holder); isPromoted {
+	isPromoted, movesOn := holder.Secret() != c.Holder, c.Ousts && pair.HasSaved
+	if pair = m.pairOf(holder); isPromoted && !movesOn {
 		pair.Ended++
 	}
 	if pair.Copy, pair.Yields, pair.KeptBefore = c.Secret, c.Yields, 0; holder.Saved() != nil {
@@ -150,6 +150,14 @@ func (m *Machine) endOtherClaim(claim *Claim) {
 func (m *Machine) takeBackOtherClaim(claim *Claim) {
 	if other := m.otherClaim(claim); other != nil {
 		m.takenBack.add(other.Secret())
+		m.endOtherClaim(claim)
+	}
+}
+
+// keepProgress is for a claim that its worker hands on through no fault of the run. A copy that has saved first takes its holder's
+// place. It would otherwise count among the job's fruitless copies, each of which doubles the wait for the next.
+func (m *Machine) keepProgress(claim *Claim) {
+	if claim.IsCopy() && m.madeLastSave(claim) {
 		m.endOtherClaim(claim)
 	}
 }

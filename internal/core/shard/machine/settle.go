@@ -151,6 +151,7 @@ func (m *Machine) endGroup(s *settling, group *command.Group, secrets []uint64) 
 			m.takeBackOtherClaim(claim)
 			fallthrough
 		case group.Ending == wire.EndReturn:
+			m.keepProgress(claim)
 			m.handBackAhead(claim, claim.Note(), group.DelayMillis)
 		default:
 			m.handBack(claim, claim.Bag(), claim.Note(), group.DelayMillis, 0)
