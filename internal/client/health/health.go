@@ -106,6 +106,8 @@ type streak struct {
 	delays map[uint64]time.Duration
 	// pass is the time that one slot takes to fail each job once.
 	pass time.Duration
+	// overhead is what the slots have spent since the last failure; see [Record.Spent].
+	overhead time.Duration
 	// parkedBefore is how many jobs are known to have been parked before the streak began.
 	parkedBefore int64
 	// removals is the last tally, by which excused of the streak's jobs may have been removed.
@@ -134,6 +136,14 @@ func (r *Record) Finished(s Success) {
 	r.runs++
 	r.finished++
 	r.provenRuns, r.longestRun, r.streak = r.runs, max(r.longestRun, s.Took), streak{}
+}
+
+// Spent notes time that a slot has used on the way to a run that counts, as for a new process or a failure that was excused.
+// Each bad job costs that again, so a delay that left it out would end before the worker had got past them.
+func (r *Record) Spent(overhead time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.streak.overhead += overhead
 }
 
 // Failed notes a failure and judges it. It calls count only if it doubts the worker, and
@@ -181,8 +191,9 @@ func (r *Record) note(f Failure) (believed, known bool, times int) {
 		s.newJobs++
 	}
 	if times == 1 {
-		s.pass += f.Took + r.pause()
+		s.pass += f.Took + s.overhead + r.pause()
 	}
+	s.overhead = 0
 	if known = r.failed(f); known {
 		s.uncounted++
 		if times == 1 {

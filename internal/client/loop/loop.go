@@ -301,7 +301,7 @@ func (l *loop) prepare(slot *Slot) bool {
 	}
 	var err error
 	if l.Prepare != nil {
-		err = l.Prepare(l.claiming, slot)
+		err = l.timePrepare(l.claiming, slot)
 	}
 	if l.claiming.Err() == nil {
 		l.stopOn(err)
@@ -323,10 +323,18 @@ func (l *loop) prepareWithin(slot *Slot, patience time.Duration, handBack func()
 			}
 		}()
 	}
-	if err := l.Prepare(l.starting, slot); l.starting.Err() == nil {
+	if err := l.timePrepare(l.starting, slot); l.starting.Err() == nil {
 		return err
 	}
 	return nil
+}
+
+// timePrepare calls Prepare, and tells the worker's record how long that took.
+func (l *loop) timePrepare(ctx context.Context, slot *Slot) error {
+	began := clock()
+	err := l.Prepare(ctx, slot)
+	l.health.Spent(clock() - began)
+	return err
 }
 
 // spaceWasEmptied reports whether err only says that the loop's space has a new ID.

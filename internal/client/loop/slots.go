@@ -12,7 +12,6 @@ import (
 
 var jobSeed = maphash.MakeSeed()
 
-// HashJob tells a loop's jobs apart in its health records.
 // HashJob stands for a job in what a worker remembers. It differs between processes.
 func HashJob(job []any) uint64 {
 	encoded, _ := tuple.Append(nil, job...) // it came from the cluster
@@ -22,6 +21,7 @@ func HashJob(job []any) uint64 {
 // chargeInSlot is charge, except that a failure costs nothing if its process or its slot seems to be at fault.
 func (l *loop) chargeInSlot(claim *claimed.Job, slot int, run jobRun, cause error) (health.Verdict, error) {
 	if unblamed, ok := errors.AsType[unblamedError](cause); ok {
+		l.health.Spent(run.took)
 		l.report(claim, JobReleased, unblamed.error)
 		return health.Verdict{}, l.returnUnstarted(claim)
 	}
