@@ -82,6 +82,21 @@ func TestAHandshakeIsNotChargedForItsWaitForACore(t *testing.T) {
 	})
 }
 
+func TestAHandshakeIsChargedForItsProcessorTime(t *testing.T) {
+	const work = 5 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		queue := newHandshakeQueues(func() float64 { return 1 }).newcomers
+		queue.pace.paidAt = time.Now()
+		endTurn, err := queue.await(t.Context(), func() bool { return false })
+		require.NoError(t, err)
+		for began, limit := threadTime(), processorTime()+time.Minute; threadTime()-began < work; {
+			require.Less(t, processorTime(), limit, "the thread's clock stands still")
+		}
+		endTurn()
+		require.GreaterOrEqual(t, time.Until(queue.pace.paidAt), time.Duration(float64(work)/handshakeShare))
+	})
+}
+
 // timedConn notes when each of its reads ended.
 type timedConn struct {
 	net.Conn

@@ -115,6 +115,16 @@ def test_a_request_that_a_revocation_has_cancelled_unheard_is_made_again(script)
     assert call.collect() == ("job", 1)
 
 
+def test_a_repeat_that_was_cancelled_is_not_made_again(script):
+    call = script.take(timeout=0.1)
+    script.run_for(0.1)
+    assert script.sent()[-1]["cancel"]
+    script.reconnect()
+    script.reply(script.sent_one(), code="timeout")
+    assert script.sent() == []
+    assert isinstance(call.error, shardline.Timeout)
+
+
 def test_offers_are_ignored_after_a_cancel(script):
     call = script.take(timeout=0.1)
     request = script.sent_one()

@@ -16,7 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/server/auth"
 )
 
-// crowdedConn sends the first three bytes of its first write as a node's signs of life.
+// crowdedConn sends so many bytes of its first write as a node's signs of life.
 type crowdedConn struct {
 	net.Conn
 	signs int
@@ -24,7 +24,7 @@ type crowdedConn struct {
 
 func (c *crowdedConn) Write(p []byte) (int, error) {
 	early := 0
-	for ; c.signs < 3; c.signs, early = c.signs+1, early+1 {
+	for ; c.signs > 0; c.signs, early = c.signs-1, early+1 {
 		if _, err := c.Conn.Write(p[early : early+1]); err != nil {
 			return early, err
 		}
@@ -52,7 +52,9 @@ func dialAfter(t *testing.T, all *nodes, first func(net.Conn) net.Conn) (dialled
 		}
 		return near, nil
 	}
-	s, err := Dial(t.Context(), config)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	s, err := Dial(ctx, config)
 	require.NoError(t, err)
 	require.NoError(t, s.Close())
 	return dialled
@@ -60,7 +62,7 @@ func dialAfter(t *testing.T, all *nodes, first func(net.Conn) net.Conn) (dialled
 
 func TestAClientKeepsItsPlaceAtANodeThatShowsSignsOfLife(t *testing.T) {
 	inBubble(t, func(t *testing.T, all *nodes) {
-		require.Len(t, dialAfter(t, all, func(conn net.Conn) net.Conn { return &crowdedConn{Conn: conn} }), 1)
+		require.Len(t, dialAfter(t, all, func(conn net.Conn) net.Conn { return &crowdedConn{Conn: conn, signs: 3} }), 1)
 	})
 }
 
@@ -72,5 +74,12 @@ func TestAClientLeavesANodeThatFreezesAfterASignOfLife(t *testing.T) {
 			return nil
 		})
 		require.Equal(t, []time.Duration{0, signWait}, dialled)
+	})
+}
+
+func TestAClientLeavesANodeThatGivesOnlySignsOfLife(t *testing.T) {
+	inBubble(t, func(t *testing.T, all *nodes) {
+		dialled := dialAfter(t, all, func(conn net.Conn) net.Conn { return &crowdedConn{Conn: conn, signs: 30} })
+		require.Equal(t, []time.Duration{0, minHandshake + limits.HandshakeTime}, dialled)
 	})
 }
