@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
@@ -94,7 +95,7 @@ func (r *Request) argumentsInVersion3(a arguments, view *topology.View) (_ argum
 		}
 	default:
 	}
-	return a, r.Op == wire.OpMove || len(a.terms) > 0 || !slices.Equal(a.tuples, r.Tuples)
+	return a, r.Op == wire.OpMove || len(a.terms) > 0 || !bytes.Equal(a.tuples, r.Tuples)
 }
 
 // appendWithFewestSchedules copies a batch with a schedule only where it changes. It stops at a fault, for which the request is refused.
