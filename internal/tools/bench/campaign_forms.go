@@ -73,8 +73,12 @@ func (r *campaignRun) work(ctx context.Context, connection *worker) (err error) 
 // fallOutOfStep delays a start, since real workers are not in step.
 func (r *campaignRun) fallOutOfStep() { time.Sleep(rand.N(r.JobLength + 1)) }
 
-// useCalls gives each worker a goroutine.
+// useCalls gives each worker a goroutine. A lone one keeps its connection's, since thousands more would delay the start.
 func (r *campaignRun) useCalls(ctx context.Context, workers []*campaignWorker) error {
+	if len(workers) == 1 {
+		r.fallOutOfStep()
+		return workers[0].claimAndFinish(ctx)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, w := range workers {
 		group.Go(func() error {
