@@ -173,22 +173,33 @@ type note struct{ name, text string }
 
 // readNotes takes a string or a wildcard as the name.
 func readNotes(ctx context.Context, space bulk.Space, tag string, name any) (notes []note, err error) {
-	pattern, err := tuple.Append(nil, tag, name, tuple.String)
+	err = scanNotes(ctx, space, func(fields []tuple.Field) {
+		notes = append(notes, note{string(fields[1].Data), string(fields[2].Data)})
+	}, tag, name, tuple.String)
 	if err != nil {
 		return nil, err
+	}
+	return notes, nil
+}
+
+// scanNotes visits the tuples of the loading area that match a pattern's fields.
+func scanNotes(ctx context.Context, space bulk.Space, visit func([]tuple.Field), match ...any) error {
+	pattern, err := tuple.Append(nil, match...)
+	if err != nil {
+		return err
 	}
 	for page, err := range space.Scan(ctx, wire.Loading, pattern) {
 		for batch := page.Tuples; err == nil && len(batch) > 0; {
 			var fields []tuple.Field
 			if fields, batch, err = tuple.Read(batch, nil); err == nil {
-				notes = append(notes, note{string(fields[1].Data), string(fields[2].Data)})
+				visit(fields)
 			}
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return notes, nil
+	return nil
 }
 
 func putNote(ctx context.Context, space bulk.Space, tag, name, text string) error {

@@ -4,44 +4,47 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/base64"
-	"fmt"
 	"slices"
-	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// rowsTag starts the ("loaded rows", name, text) tuples of the loading area. The text is a plan's ID, a space,
-// and some hashes of its rows' values. They are written before the plan, and read only if a file may overlap it.
+// rowsTag starts the ("loaded rows", name, plan's ID, hashes) tuples of the loading area, which each have a chunk
+// of a rowList. They are written before the plan, and read only if a file may overlap it.
 const rowsTag = "loaded rows"
 
-// notesInRequest keeps a request well below its limit.
-const notesInRequest = 64
+// rowsRequestBytes keeps a request well below its limit.
+const rowsRequestBytes = 512 << 10
 
 // rememberRows stores every row of the new plans. A repeat does no harm, and neither does a plan that is never recorded.
 func (l *load) rememberRows(ctx context.Context, fresh []*plan) error {
 	writers, ctx := errgroup.WithContext(ctx)
 	writers.SetLimit(4)
-	var texts []string
+	var batch []byte
 	send := func() {
-		some := texts
-		texts = nil
-		writers.Go(func() error { return putNamedNote(ctx, l.space, "", rowsTag, l.name, some...) })
+		request := wire.Request{Op: wire.OpOut, Area: wire.Loading, Tuples: slices.Clone(batch)}
+		batch = batch[:0]
+		writers.Go(func() error {
+			_, err := l.space.Call(ctx, request)
+			return err
+		})
 	}
 	for _, p := range fresh {
-		err := p.newRows.each(func(packed []byte) error {
-			if texts = append(texts, p.ID+" "+base64.StdEncoding.EncodeToString(packed)); len(texts) == notesInRequest {
+		err := p.newRows.each(func(packed []byte) (err error) {
+			if batch, err = tuple.Append(batch, rowsTag, l.name, p.ID, packed); len(batch) >= rowsRequestBytes {
 				send()
 			}
-			return ctx.Err()
+			return cmp.Or(err, ctx.Err())
 		})
 		if err != nil {
 			return cmp.Or(writers.Wait(), err)
 		}
 	}
-	if len(texts) > 0 {
+	if len(batch) > 0 {
 		send()
 	}
 	return writers.Wait()
@@ -49,16 +52,11 @@ func (l *load) rememberRows(ctx context.Context, fresh []*plan) error {
 
 // readRows returns the remembered rows of each plan of the name.
 func (l *load) readRows(ctx context.Context) (map[string][]uint64, error) {
-	notes, err := readNotes(ctx, l.space, rowsTag, l.name)
 	rows := map[string][]uint64{}
-	for _, note := range notes {
-		id, text, _ := strings.Cut(note.text, " ")
-		packed, err := base64.StdEncoding.DecodeString(text)
-		if err != nil {
-			return nil, fmt.Errorf("cannot read the record of an earlier load: %w", err)
-		}
-		rows[id] = appendHashes(rows[id], packed)
-	}
+	err := scanNotes(ctx, l.space, func(fields []tuple.Field) {
+		id := string(fields[2].Data)
+		rows[id] = appendHashes(rows[id], fields[3].Data)
+	}, rowsTag, l.name, tuple.String, tuple.Bytes)
 	return rows, err
 }
 
