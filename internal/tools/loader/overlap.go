@@ -17,13 +17,13 @@ import (
 // of a rowList. They are written before the plan, and read only if a file may overlap it.
 const rowsTag = "loaded rows"
 
-// rowsRequestBytes keeps a request well below its limit.
-const rowsRequestBytes = 512 << 10
+// rowsRequestBytes is small, so that the one shard of these tuples works on several requests at once.
+const rowsRequestBytes = 128 << 10
 
 // rememberRows stores every row of the new plans. A repeat does no harm, and neither does a plan that is never recorded.
 func (l *load) rememberRows(ctx context.Context, fresh []*plan) error {
 	writers, ctx := errgroup.WithContext(ctx)
-	writers.SetLimit(4)
+	writers.SetLimit(batchesInFlight)
 	var batch []byte
 	send := func() {
 		request := wire.Request{Op: wire.OpOut, Area: wire.Loading, Tuples: slices.Clone(batch)}
