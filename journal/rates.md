@@ -29,7 +29,14 @@ Fewest and most starts in any 10 s, from `TestARateBoundsTheStartsOfEveryKindOfL
 | 32 slots, each claiming for itself, which was kept | 197 to 202 | 4,374 to 7,659 |
 | Two slots with batches | 185 to 205, with the first row | 9,240 to 10,227 |
 
-What holds single jobs below 1,000/s has not been measured.
+**Single jobs were held back by their slots, and not by the rate.** Nothing is granted ahead, so a slot waits for a finish and a claim between two jobs. 32 slots reach 950/s only if a job and that wait take under 34 ms. So nothing was changed. These are single later runs at 1,000/s, with the narrow and the wide bag side by side on two cores. The host stole about a fifth.
+
+| Slots, with jobs of 5 ms | Fewest starts in 10 s, in the two bags |
+|---|--:|
+| 32, while the machine was calm | 9,953; 9,890 |
+| 32, beside other tests on other cores | 9,136; 6,992 |
+| 32, with eight busy loops on the same two cores too | 6,803; 4,881 |
+| 256, with those loops | 9,937; 9,282 |
 
 ## A pause that did not end (2700)
 

@@ -33,3 +33,41 @@ None of these runs was profiled, so the causes are from the counts and from earl
 | 6,000 workers | 36% of the 428,000 that their jobs allow, or 49% on shared connections | Each job is a request, and costs 57 µs, or 43 µs. |
 | One worker | Two commits in a row, where one would do | [Results are not beside their jobs](two-ends.md#results-beside-their-jobs) in a slow campaign. |
 | `load` | A quarter of the rate at which DuckDB reads | The command uses two of its six cores. The fall since 0.5 was not traced. |
+
+## Two falls since 0.5
+
+In an earlier sitting, 6,000 workers did 155,000 jobs/s against 0.5's 167,000, and `load` 1.83 million rows/s against 2.11. Each variant below ran in turn with the others, on the 32 cores.
+
+### The 6,000 workers lost only their first second
+
+The later seconds were level, and 0.5's load generator did 171,000 with 0.5's servers and 172,000 with the new ones, in one pair. With the new generator, the servers of either release got almost no job done for the first 0.2 to 1 s.
+**The cause was in the benchmark.** `--per-connection` had given every worker a second goroutine. A lone worker now keeps its connection's, as in 0.5. Why 6,000 more goroutines cost that long was not traced; their stacks on untouched memory are a guess.
+
+| Thousand jobs in the first second | Six runs |
+|---|---|
+| 0.5 | 123; 133; 135; 127; 81; 77 |
+| With the second goroutine | 149; 96; 17; 88; 65; 24 |
+| Without it | 125; 137; 137; 121; 84; 143 |
+
+One later run without it still did only 41. These suspects were wrong, or within the noise:
+
+| Variant | Thousand jobs/s | The build without it, in the same rounds |
+|---|---|---|
+| Readers always take the turn, and their pace ignores the wall clock, as in 0.5 | 146; 173 | 153; 168 |
+| Clients are read every 3 ms | 159; 168 | 153; 168 |
+| A new profile for the compiler, since the old one has the names from before the packages were split. It was made on two starved cores, and not kept. | 147; 139; 166 | 153; 124; 158 |
+
+The beat was never on at this load, since it ended at 12,000 requests a second.
+
+### A load pays for remembering its rows
+
+Five million rows took 0.45 s to check, **0.3 s to [remember](overlapping-loads.md),** and 1.9 s to write. The second step is new, and is the whole fall. It goes to one shard, and must end before the plan is recorded. Pebble was not the cause.
+
+| Change | Its gain alone |
+|---|---|
+| The gateway compared each named batch with itself, byte by byte, on the connection's one reader. `bytes.Equal` sees that at once. | 0.39 s of that reader's 1.6 s, by the profile. With six cores for the nodes, the gain was within the noise. With twelve and all three changes but the last, a load took 2.0, 2.3 and 2.3 s, against 2.0, 2.3 and 2.1 s for 0.5. |
+| The hashes are bytes, and not Base64. | A quarter less to store. The step took 0.23 to 0.30 s, against 0.31 to 0.37 in the sitting before. |
+| They go in 32 requests of 128 KiB at once, and not four of 512. | 0.21 s in all three runs, against 0.27, 0.30 and 0.23 |
+
+These gained nothing: 96 batches in flight, a bag that is wide from the start, a disk in memory, a reader that leaves turns to the loop after a full read, and a quicker search for NaNs.
+The hashes could be sent during the check, while the servers are idle. That was not built, because a plan's ID is known only afterwards, and a refused or killed load would leave them behind.
