@@ -288,6 +288,18 @@ A million slots ran once with saves of 1 KB a minute, and then without, on the t
 From 70 to 130 s they added 2.5 cores, against 1.8 for [an earlier build on one machine](whole-bill.md) with three servers, and the cost had not levelled off. At second 175, a server that was 41% stolen gave up its leaderships for 11 s. Up to second 170 the saves added under 2.9 cores.
 The saves came in only 1,480 requests a second. Three servers logged 14 MB a second each, and the others 4, which fits a home shard with most of the claims.
 
+## The third table
+
+### The questions
+
+The campaigns of the target are now rehearsed for release 0.6, with some real script and Python workers. [One machine](whole-bill.md#the-rehearsal-of-release-06) holds them only at a fraction of their size, or compressed so far that a round trip stands for minutes. These questions need separate machines, for about 35 minutes.
+
+1. What do all 20,000 slots of the simulations lose when compressed only 100 times? States shrunk by as much offer the real bytes, but in a hundred times the requests, and all to one shard. So a second, small group runs them with states of 1,000 bytes.
+2. What do real states of 2 MB cost at real speed, when the largest wave takes 30% of those slots? No compressed run can say, since its notice is shorter than a save. Their 120 GB of replicas need twelve small servers' disks.
+3. Do the bundles end now at a million slots, and what does their end cost? That takes the table's eleven machines.
+4. What does the docking lose at a million slots, in the table's run and in a longer one at real speed? That takes eleven more.
+5. What does the steered screen lose with all 30,000 slots and little compression, in this release and in 0.5? That takes half an hour on quiet cores, which one shared machine cannot give. Each gets three servers and two other machines.
+
 ## What stands in the way
 
 - **A machine is paid for until its last job ends.** That is 34 of the 42.5 s that the docking loses, and 26 s would remain with perfect leaving. To lower that, long jobs must start first or save, or machines be smaller.
