@@ -97,7 +97,7 @@ func TestSpareWorkersLeaveOnlyAtTheEndAndHandTheirJobsOn(t *testing.T) {
 				delete(fleet, gone.worker)
 			}
 			require.Never(t, func() bool { return len(left) > 0 }, 2*time.Second, 50*time.Millisecond, "too few workers have stayed")
-			s.requireCounts(intJobs, sl.Counts{Waiting: workers - stayers, Claimed: stayers})
+			s.awaitCounts(intJobs, sl.Counts{Waiting: workers - stayers, Claimed: stayers})
 
 			for _, runs := range fleet {
 				runs[0].end <- nil

@@ -212,8 +212,10 @@ func TestTakingAJobBackStopsBothItsRuns(t *testing.T) {
 func TestACopyThatHangsIsReplaced(t *testing.T) {
 	s := newSpace(t, nil)
 	holder, first := s.straggle(intJobs, nil, sl.WithSecondCopies())
-	sick := s.startPuppet("sick", intJobs, sl.WithSecondCopies())
+	sick := s.startPuppet("sick", intJobs, sl.WithSecondCopies(), sl.WithGrace(time.Hour))
 	second := sick.next()
+	sick.stop() // Its run goes on. It would otherwise ask for another, and replace the healthy copy if that were slow to end.
+	receive(s, sl.Notice(second.ctx))
 	healthy := s.startPuppet("healthy", intJobs, sl.WithSecondCopies())
 	third := healthy.next()
 	require.NoError(t, first.ctx.Err(), "the oldest run may be the only one that can finish")

@@ -145,14 +145,14 @@ func TestOnlyTheLoopsThatAFleetCanSpareMayLeave(t *testing.T) {
 		want   int
 	}{
 		"all are idle":              {0, func(*wire.SlotReport) {}, loops - 8},
-		"the rest must have room":   {2, func(*wire.SlotReport) {}, 7},
-		"a fifth must stay idle":    {3, func(*wire.SlotReport) {}, 1},
+		"the rest must have room":   {2, func(*wire.SlotReport) {}, 8},
+		"a fifth must stay idle":    {3, func(*wire.SlotReport) {}, 2},
 		"all are full":              {4, func(*wire.SlotReport) {}, 0},
 		"one has another tag":       {0, func(r *wire.SlotReport) { r.Tag = map[bool]string{true: "v2"}[r.Account.ID == 1] }, 0},
 		"none has finished a job":   {0, func(r *wire.SlotReport) { r.Account.Times = bill.Times{} }, 0},
 		"the last eight have hung":  {0, after(12, func(r *wire.SlotReport) { r.Account.Times = bill.Times{} }), loops - 8},
 		"the last eight are slow":   {0, after(12, func(r *wire.SlotReport) { r.Account.Times[bill.Slow] = 9_000_000 }), loops - 8},
-		"all but eight are full":    {0, after(8, func(r *wire.SlotReport) { r.Offer.Held = 4 }), 7},
+		"all but eight are full":    {0, after(8, func(r *wire.SlotReport) { r.Busy, r.Offer.Held = 4, 4 }), 6},
 		"most have made no offer":   {0, func(r *wire.SlotReport) { r.Offer = map[bool]*bill.Offer{true: r.Offer}[r.Account.ID <= 9] }, 1},
 		"the others are going away": {0, func(r *wire.SlotReport) { r.Offer.IsLeaving = r.Offer.IsLeaving || r.Account.ID > 9 }, 1},
 	} {
@@ -181,24 +181,39 @@ func TestOnlyTheLoopsThatAFleetCanSpareMayLeave(t *testing.T) {
 	}
 }
 
+// offerToLeave reports for a loop that saves, and returns whether it may leave.
+func (w *worker) offerToLeave(t *testing.T, slots float64, offer bill.Offer) bool {
+	report := oldLoop(2)
+	report.Account.Times[bill.Saved], report.Slots, report.Busy, report.Offer = 1, slots, float64(offer.Held), &offer
+	w.reportSlots(report)
+	var advice bill.Advice
+	require.NoError(t, wire.Decode(w.expectReply().Body, &advice))
+	return advice.MayLeave
+}
+
+// newRigWithStayers has eight loops, with 24 idle slots and 40 busy ones.
+func newRigWithStayers(t *testing.T) *rig {
+	r := newRig(t, wire.LatestVersion)
+	for id := range uint64(8) {
+		require.False(t, r.connect(1+id).offerToLeave(t, 8, bill.Offer{Held: 5}))
+	}
+	return r
+}
+
 // The loops that have taken a leaver's jobs still look idle until their next reports.
 func TestJobsThatWereHandedOnKeepTheirRoomForAWhile(t *testing.T) {
-	r := newRig(t, wire.LatestVersion)
-	offer := func(w *worker, id uint64, o bill.Offer) bool {
-		report := oldLoop(2)
-		report.Account.ID, report.Account.Times[bill.Saved], report.Slots, report.Busy, report.Offer = id, 1, 8, float64(o.Held), &o
-		w.reportSlots(report)
-		var advice bill.Advice
-		require.NoError(t, wire.Decode(w.expectReply().Body, &advice))
-		return advice.MayLeave
-	}
-	for id := range uint64(8) {
-		require.False(t, offer(r.connect(1+id), 1+id, bill.Offer{Held: 5}))
-	}
+	r := newRigWithStayers(t)
 	first, second := r.connect(9), r.connect(10)
-	require.True(t, offer(first, 9, bill.Offer{Held: 8}))
-	offer(first, 9, bill.Offer{IsLeaving: true})
-	require.False(t, offer(second, 10, bill.Offer{Held: 8}))
+	require.True(t, first.offerToLeave(t, 16, bill.Offer{Held: 16}))
+	first.offerToLeave(t, 16, bill.Offer{IsLeaving: true})
+	require.False(t, second.offerToLeave(t, 8, bill.Offer{Held: 8}))
 	r.pass(6 * time.Second)
-	require.True(t, offer(second, 10, bill.Offer{Held: 8}))
+	require.True(t, second.offerToLeave(t, 8, bill.Offer{Held: 8}))
+}
+
+func TestALargeMachineLeavesAsEasilyAsASmallOneIfItsJobsFit(t *testing.T) {
+	r := newRigWithStayers(t)
+	large := r.connect(9)
+	require.False(t, large.offerToLeave(t, 32, bill.Offer{Held: 25}))
+	require.True(t, large.offerToLeave(t, 32, bill.Offer{Held: 24}))
 }

@@ -14,6 +14,7 @@ func startStraggler(s *shell, flags ...string) *process {
 	script := s.script(`[ "$3" = last ] && ` + hangsOnce + `; exit 0`)
 	worker := s.start(append(append([]string{"work", jobs, "--until-done", "--json", "--signal-grace", "0"}, flags...), "--", script)...)
 	s.awaitFile("hung")
+	s.untilPrints(`"claimed":1,`, "count", jobs, "--json") // A job whose finish is still on its way could get a copy too.
 	return worker
 }
 

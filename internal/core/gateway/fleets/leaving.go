@@ -12,7 +12,7 @@ import "github.com/shardline/shardline/internal/protocol/bill"
 const (
 	// fewestStayers is how many loops with idle slots a gateway keeps, so that a few deaths or broken machines strand no job.
 	fewestStayers = 8
-	// One slot stays idle for every busyPerIdle that are busy. That has room for copies, and for the jobs of a wave that takes a fifth of the machines.
+	// A loop leaves only while one slot is idle for every busyPerIdle that are busy. That has room for copies, and for the jobs of preempted machines.
 	busyPerIdle = 4
 )
 
@@ -48,12 +48,13 @@ func (l *loop) dismissIfSpare() (room uint64, isDismissed bool) {
 		return 0, false
 	}
 	held, r := float64(l.Offer.Held), l.use.reserve
-	idle := float64(r.idle) - held
-	if r.stayers < fewestStayers || busyPerIdle*idle < l.use.BusySlots+held {
+	// The reserve is judged with the loop still in it. Otherwise small machines would use up every surplus, and the largest would stay.
+	idle := float64(r.idle) + max(l.Slots-held, 0)
+	if r.stayers < fewestStayers || float64(r.idle) < held || busyPerIdle*idle < l.use.BusySlots+held {
 		return 0, false
 	}
 	l.Offer.IsLeaving = true
-	return uint64(idle), true
+	return uint64(r.idle) - uint64(l.Offer.Held), true
 }
 
 // noteHandedOn keeps the jobs that a leaving loop has given up since its last report on the reserve, since the loops that have
