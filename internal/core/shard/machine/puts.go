@@ -254,7 +254,7 @@ func (m *Machine) dropPuts(space uint64) {
 		}
 	}
 	m.puts.trimDoomed()
-	delete(m.pieces.bytes, space)
+	m.setValueBytes(space, 0)
 }
 
 // IsOpenPut reports whether a put of this space has begun, and is neither sealed nor given up.
