@@ -40,7 +40,7 @@ func (l *leader) admitsOneUpdate(c *call, u wire.Update, a *quota.Allowance) boo
 		return false
 	}
 	if c.LimitGrowth(c.grant.Bytes()); c.IsNamed() && a.RefusalOfAnswers() != "" {
-		c.refuseForQuota(a.RefusalOfAnswers())
+		c.refuse(command.OverQuota, a.RefusalOfAnswers())
 	}
 	return true
 }

@@ -63,20 +63,21 @@ func (l *leader) refuseWrite(c *call, refusal string) {
 		l.serveShip(c, ship)
 		return
 	}
-	c.refuseForQuota(refusal)
+	c.refuse(command.OverQuota, refusal)
 	l.propose(c)
 }
 
-func (c *call) refuseForQuota(refusal string) {
-	c.Become(&command.Close{Request: *c.Request(), Ending: command.OverQuota})
-	c.refusal = refusal
+// refuse has a call log this ending in place of its command. Its caller gets the text, which is not logged.
+func (c *call) refuse(ending command.Status, text string) {
+	c.Become(&command.Close{Request: *c.Request(), Ending: ending})
+	c.refusal = text
 }
 
 // admitsToLog sees a call that is about to be logged, and may change it. It reports false if the call must wait for room instead.
 func (l *leader) admitsToLog(c *call) bool {
 	if c.ShippingRefusal() != "" && c.Pick != nil { // It is a move that has found a match for a full space.
 		l.match.DropPick(&c.matching)
-		c.refuseForQuota(c.ShippingRefusal())
+		c.refuse(command.OverQuota, c.ShippingRefusal())
 	}
 	switch a := l.quotas.Of(c.Space); {
 	case a == nil:

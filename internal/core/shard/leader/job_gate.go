@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -12,7 +13,7 @@ import (
 // (match/paused_bags.go) or whose rate is used up (match/paced_bags.go), so that claim waits.
 // A job that has been picked may then still be refused, just before it is logged.
 
-// mayStartJobOf is both steps at once, for a second copy, whose job is not searched for. That also waits for a permit.
+// mayStartJobOf makes both checks for a second copy, which needs no search. The copy must also wait for its rate's permit.
 func (l *leader) mayStartJobOf(bag store.BagKey) bool {
 	return !l.match.IsPaused(bag) && !l.host.memory.claimsFull && !l.quotas.Of(bag.Space()).StopsClaims()
 }
@@ -25,32 +26,39 @@ func (l *leader) refusalOfTag(space uint64, signature []byte, tag string) string
 	return ""
 }
 
-// withholdJobsForTag is withholdJobsForQuota for a bag that requires another tag.
-func (l *leader) withholdJobsForTag(c *call) {
-	if c.Pick == nil || c.Lease == nil {
-		return
-	}
-	refusal := l.refusalOfTag(c.Space, c.Pick.Signature, c.Lease.Tag)
-	if refusal == "" {
-		return
-	}
+func (c *call) hasPickedJobs() bool { return c.Pick != nil && c.Lease != nil }
+
+// withholdJobs frees the jobs that were picked for a call which is about to be logged. A Settle still ends its claims.
+// A claim is refused with this ending, and with this text unless it is empty.
+func (l *leader) withholdJobs(c *call, ending command.Status, text string) {
 	if l.match.DropPick(&c.matching); c.Kind.Growth() != command.ByEnding {
-		c.Become(&command.Close{Request: *c.Request(), Ending: command.WrongTag})
-		c.refusal = refusal
+		c.refuse(ending, text)
 	}
 }
 
-// withholdJobsForQuota takes its jobs from a call that is about to be logged. One that ends claims still does that.
+func (l *leader) withholdJobsForTag(c *call) {
+	if !c.hasPickedJobs() {
+		return
+	}
+	if refusal := l.refusalOfTag(c.Space, c.Pick.Signature, c.Lease.Tag); refusal != "" {
+		l.withholdJobs(c, command.WrongTag, refusal)
+	}
+}
+
+// withholdJobsForMemory is for a node whose claims have used their share of its memory.
+func (l *leader) withholdJobsForMemory(c *call) {
+	if c.hasPickedJobs() && !l.host.useReserve(c.Space, machine.ClaimMemory(c.PickedCount(), int(c.Pick.Bytes))) {
+		l.withholdJobs(c, command.Refused, "")
+	}
+}
+
+// withholdJobsForQuota also withholds a Settle's next jobs while the space's size is unknown, since its results must not wait for that.
 func (l *leader) withholdJobsForQuota(c *call) {
 	a := l.quotas.Of(c.Space)
-	if a == nil || c.Pick == nil || c.Lease == nil {
+	if a == nil || !c.hasPickedJobs() {
 		return
 	}
-	refusal, endsClaims := a.RefusalOfClaims(), c.Kind.Growth() == command.ByEnding
-	if refusal == "" && (!endsClaims || !a.IsUnsized()) {
-		return
-	}
-	if l.match.DropPick(&c.matching); !endsClaims {
-		c.refuseForQuota(refusal)
+	if refusal := a.RefusalOfClaims(); refusal != "" || c.Kind.Growth() == command.ByEnding && a.IsUnsized() {
+		l.withholdJobs(c, command.OverQuota, refusal)
 	}
 }

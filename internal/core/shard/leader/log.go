@@ -83,7 +83,7 @@ func (l *leader) propose(c *call) {
 	}
 	l.withholdJobsForTag(c)
 	if l.host.memory.claimsFull {
-		l.withholdJobs(c)
+		l.withholdJobsForMemory(c)
 	}
 	if !l.quotas.IsIdle() {
 		if !l.admitsToLog(c) {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/limits"
 )
@@ -162,15 +161,4 @@ func (h *Host) useReserve(space uint64, bytes int) bool {
 		m.spaceClaims[space], m.claimBytes = held+bytes, m.claimBytes+bytes
 	}
 	return fits
-}
-
-// withholdJobs takes a call's picked jobs back if there is no room for them. A Take is then refused,
-// and a Settle only ends its claims.
-func (l *leader) withholdJobs(c *call) {
-	if c.Pick == nil || c.Lease == nil || l.host.useReserve(c.Space, machine.ClaimMemory(c.PickedCount(), int(c.Pick.Bytes))) {
-		return
-	}
-	if l.match.DropPick(&c.matching); c.Kind == command.KindTake {
-		c.Become(&command.Close{Request: *c.Request(), Ending: command.Refused})
-	}
 }
