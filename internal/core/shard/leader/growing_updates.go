@@ -15,8 +15,9 @@ import (
 // A client's update needs room only if it grows, which only the shard with its match can tell. Even that is a guess, since
 // earlier entries may change the match, so the replicas hold updates to the room that their entry has. A finish's update needs none.
 //
-// A wide bag's Try or Resolve never waits for room, since finishes may be queued behind it. An update that lacks room
-// there leaves an ask, and goes to the end of its queue. models/deferred.pml checks that it still runs once.
+// A wide bag's home runs its updates in batches, as a Try or a Resolve. A batch never waits for quota, since that would block
+// the finishes behind it. Instead, an update that lacks room asks for more, and goes to the end of its queue.
+// models/deferred.pml checks that it still runs once.
 
 // admitsUpdates is admitsToLog for the commands that grow by their matches.
 func (l *leader) admitsUpdates(c *call, a *quota.Allowance) bool {

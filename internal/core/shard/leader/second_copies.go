@@ -32,7 +32,8 @@ func (l *leader) serveClaimCopy(c *call, asked *command.ClaimCopy) {
 	}
 }
 
-// logBreak keeps the time since a stamp out of the lengths of the running jobs. One as short as an election does no harm.
+// logBreak records an outage or a jump of the clock that began at a stamp, so that the running jobs do not seem slow for it.
+// A gap as short as an election does no harm, and is not logged.
 func (l *leader) logBreak(from uint64) {
 	const leastMillis = 2000
 	if l.term.Links.Clock.Now() > from+leastMillis && l.machine.MayTimeJobs() {

@@ -251,7 +251,8 @@ func (m *Machine) handBackForLater(claim *Claim, delayMillis uint64) {
 	}
 }
 
-// handBack ends a claim, and stores a new tuple with the same fields. With comebacks, that is served ahead of its bag.
+// handBack ends a claim, and stores a new tuple with the same fields. If comebacks is above 0, that tuple is
+// served ahead of its bag, for that many times in a row.
 func (m *Machine) handBack(claim *Claim, bag store.BagKey, note wire.Note, delayMillis uint64, comebacks uint8) {
 	if m.endsOneOfTwo(claim, note, false) {
 		return

@@ -101,7 +101,7 @@ type Machine struct {
 	prefetched uint64
 	// replacedBy is a pattern while its matches that are removed are to be replaced. See removal.go.
 	replacedBy []byte
-	// comebacks are those of the latest haul.
+	// comebacks say which tuples of the latest take were being served ahead of their bag.
 	comebacks []comeback
 	settling  settling
 }

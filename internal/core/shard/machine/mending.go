@@ -11,7 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// A recovery may take a value's home or any of its pieces back in time. leader/values/mending.go then compares them.
+// A recovery may lose the latest writes of a value's home, or of a shard with its pieces. leader/values/mending.go then compares the two.
 
 // ValuesMended returns the last Base of a MendValues, or zero.
 func (m *Machine) ValuesMended() uint64 { return m.ledger.valuesMended }

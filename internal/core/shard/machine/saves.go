@@ -124,7 +124,7 @@ func (c *Claim) HasSaved() bool { return c.Saved() != nil && c.Saved().Serial > 
 // hasAdvanced reports whether a save under this claim has changed the job's state. Many programs save again what they have loaded.
 func (c *Claim) hasAdvanced() bool { return c.Saved() != nil && c.Saved().HasAdvanced }
 
-// betweenClaims returns a note whose next claim counts its saves from the start.
+// betweenClaims returns a note without what only holds for one claim: the serial of its last save, and whether it has advanced.
 func betweenClaims(note wire.Note) wire.Note {
 	if note.Saved != nil && note.Saved.Serial > 0 {
 		note.Saved = new(*note.Saved)
@@ -157,7 +157,7 @@ func (m *Machine) failPreempted(claim *Claim, reason string, delayMillis uint64)
 	return m.fail(claim, reason, delayMillis)
 }
 
-// dropLuggage ends the saves that a move has sent to a space which is gone.
+// dropLuggage deletes the saves that travel with moved jobs, whose new space has been dropped.
 func (m *Machine) dropLuggage(message *command.Message) {
 	if message.IsPacked() {
 		return
@@ -172,7 +172,8 @@ func (m *Machine) dropLuggage(message *command.Message) {
 // luggageBytes bounds the saves that one batch of a move takes to another space.
 const luggageBytes = limits.BatchBytes
 
-// boundLuggage ends a shipment's pick with the job whose save fills it. The move's next step takes the rest.
+// boundLuggage shortens a batch that moves to another space, so that its jobs' saves take about luggageBytes at most.
+// The move's next step takes the rest.
 func (m *Machine) boundLuggage(c *command.Take, pick *command.Pick) {
 	if !m.HasNotesIn(c.Space) {
 		return
@@ -210,7 +211,7 @@ func (m *Machine) storeWithLuggage(bag store.BagKey, run *command.Run) {
 	m.putNote(bag, m.insert(bag, 1, run.Tuples), note)
 }
 
-// endSaves follows each command.
+// endSaves deletes the saves of the jobs that the present command has ended.
 func (m *Machine) endSaves(finished []*Claim) {
 	for _, claim := range finished {
 		if saved := claim.Saved(); saved != nil {

@@ -225,7 +225,7 @@ func (m *Machine) maySave(claim *Claim) bool {
 	return pair.Yields && !pair.HasSaved
 }
 
-// beforeSave is for a save that is about to be stored in this note.
+// beforeSave notes which of a job's claims is about to store a save in this note. A holder's save ends its copy.
 func (m *Machine) beforeSave(claim *Claim, note *wire.Note) {
 	if !claim.run.lease.SecondCopies {
 		return
@@ -245,7 +245,7 @@ func (m *Machine) beforeSave(claim *Claim, note *wire.Note) {
 	}
 }
 
-// winJob comes just before a claim's finish.
+// winJob comes just before a claim's finish. It ends the job's other claim, if any, and records the run's times for the search for stragglers.
 func (m *Machine) winJob(claim *Claim) {
 	if !claim.run.lease.SecondCopies {
 		return
@@ -271,7 +271,7 @@ func (m *Machine) noteInRecords(bag store.BagKey, change func(*straggler.Record)
 	m.copies.Note(bag, m.Tallies.FinishedIn(bag.Plain()) > 1, change)
 }
 
-// ownTimeSince leaves out the breaks. Otherwise one outage would make a bag's jobs seem long for the rest of its campaign.
+// ownTimeSince leaves out the shard's outages and the clock's jumps. Otherwise one outage would make a bag's jobs seem long for the rest of its campaign.
 func (m *Machine) ownTimeSince(stamp uint64) uint64 { return m.copies.TimeBetween(stamp, m.Stamp) }
 
 // MayTimeJobs reports false if no claim in force allows second copies.

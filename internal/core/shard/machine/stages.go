@@ -35,14 +35,14 @@ func (m *Machine) Past(space uint64, pattern *tuple.Pattern) uint8 {
 // firstClockSpace is above the ID of every space from before version 3, and below that of every later one.
 const firstClockSpace = 1 << 32
 
-// noteLeaving is for a bag that has just lost a tuple.
+// noteLeaving marks a bag that has just lost a tuple, so that a wait can tell that it has had one.
 func (m *Machine) noteLeaving(bag store.BagKey) {
 	if bag.Area() != wire.Loading {
 		m.stages.NoteBag(bag)
 	}
 }
 
-// noteMatched is for a pattern that has just taken or claimed a tuple of a bag.
+// noteMatched does the same for a pattern that has just taken or claimed a tuple of a bag.
 func (m *Machine) noteMatched(bag store.BagKey, pattern []byte, by stages.Witness) {
 	if space := bag.Space(); bag.Area() != wire.Loading && m.stages.HasRoom(space, by) {
 		m.stages.NotePattern(space, m.Target(space, pattern).Pattern, by)

@@ -111,7 +111,7 @@ func (m *Machine) takeFromBag(c *command.Take, pick *command.Pick) command.Outco
 
 const allPicked = math.MaxInt
 
-// takePicked moves up to `most` of a pick's tuples to haul. If all of them are gone, it takes their stand-in.
+// takePicked moves up to `most` of a pick's tuples to haul. If all of them are gone, it takes the match that standIn finds.
 func (m *Machine) takePicked(bag store.BagKey, pattern []byte, pick *command.Pick, most int, haul *command.Outcome) {
 	m.comebacks = m.comebacks[:0]
 	if m.Requests.CurrentHaul() == nil {
@@ -135,7 +135,8 @@ func (m *Machine) takePicked(bag store.BagKey, pattern []byte, pick *command.Pic
 	}
 }
 
-// standIn finds the match that a pick names in place of its tuples, unless that may pass over a higher priority.
+// standIn finds another match for a take whose picked tuples have all gone. It finds none if that could pass over
+// a higher priority, or would need a long search.
 func (m *Machine) standIn(bag store.BagKey, pattern []byte, pick *command.Pick) (seq uint64, found bool) {
 	parsed := m.Target(bag.Space(), pattern).Pattern
 	// A leader that names tuples has found no free match of a higher priority, and a later one may be passed over.
@@ -216,7 +217,7 @@ func (m *Machine) CopyMixed(bag store.BagKey, span command.Span, page *command.O
 	return saved
 }
 
-// comeback says that some tuples of a haul had been returned, and how many times in a row.
+// comeback says that the taken tuples from index first up to end were served ahead of their bag, and how many times in a row.
 type comeback struct {
 	first, end uint64
 	times      uint8

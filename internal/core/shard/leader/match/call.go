@@ -42,7 +42,7 @@ type Call struct {
 	lastInstant uint64
 	// preSearches counts the searches that a Settle or Deliver waits for.
 	preSearches int
-	// watch is the token of a Watch that has been told Dry.
+	// watch is the token of a Watch whose caller has been told that there is no match yet.
 	watch uint64
 
 	// follows is the notice whose Settle a read must wait for, or nil. isNoticed says that a Settle's early notice holds.

@@ -7,7 +7,7 @@ import (
 )
 
 // Each gateway bounds what its own clients wait for, but many gateways may send their waiters to one node. So
-// leaders count their groups and parked calls too. Past that share they turn away the waiters that cost most, which
+// leaders count the memory of their blocked calls too. Past that share they turn away the waiters that cost most, which
 // are large or have a selective pattern of their own. Half of Host.MemoryBytes later they turn away all.
 
 // parkedBytes is about the size of a call, apart from its command, and of its place in the link.

@@ -13,7 +13,7 @@ import (
 // Some calls assume that the whole bag is on its home shard: a take's attempt 0, a Queue, and a Read that has no match.
 // The home of a wide bag answers those with Wide. That is final, since the bag stays wide, and so it needs no entry and no barrier.
 
-// turnedAwayInStep is how many parked calls are told in one step.
+// turnedAwayInStep is how many blocked calls are told in one step that their bag has become wide.
 var turnedAwayInStep = threshold.Of(2048, 2)
 
 // isOutgrown reports whether c is one of those calls, and its bag is wide.

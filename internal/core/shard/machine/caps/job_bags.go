@@ -14,7 +14,7 @@ import (
 )
 
 // No bag is both claimed from and capped. From version 5 on, its first claim leaves a lasting mark. Before the catalog
-// records a cap, every shard logs a bar, which fails on a marked bag and otherwise keeps claims away.
+// records a cap, every shard must agree to refuse the bag's claims, which is called a bar. A shard that has marked the bag does not agree.
 
 // MarkedBags bounds the ledger's marks of one space and shape, since jobs may each have a bag. Further marks are records on disk.
 const MarkedBags = 1024
