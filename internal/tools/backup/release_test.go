@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,7 +29,11 @@ var release = flag.String("release", "", "write this version's fixture into test
 // fixture is what a release's folder holds. Logged was written after the last checkpoint,
 // so it is only in the data folder's log. Spilled was written with small thresholds, which
 // moved its records of requests to the store. Release 0.1 has none.
-type fixture struct{ Spilled, Saved, Logged part }
+type fixture struct {
+	Spilled, Saved, Logged part
+	// FirstInstant is that of a backup of Spilled alone, on which the last one builds. Releases before 0.6 have none.
+	FirstInstant time.Time `json:",omitzero"`
+}
 
 // part is what was written in one go. Release 0.1 has only the sample.
 type part struct {
@@ -37,6 +42,7 @@ type part struct {
 	V3       *sampleV3   `json:",omitempty"`
 	V4       *sampleV4   `json:",omitempty"`
 	V5       sampleV5    `json:",omitempty"`
+	V6       *sampleV6   `json:",omitempty"`
 	Campaign cutCampaign `json:",omitempty"`
 	Move     cutMove     `json:",omitempty"`
 }
@@ -49,7 +55,10 @@ func writePart(t *testing.T, client *shardline.Client, name string) part {
 
 // writeNewestPart leaves out the samples that released folders hold, which wait for leases to run out.
 func writeNewestPart(t *testing.T, client *shardline.Client, name string) part {
-	return part{V3: writeSampleV3(t, client, name+"-v3"), V4: writeSampleV4(t, client, name+"-v4"), V5: writeSampleV5(t, client, name+"-v5")}
+	return part{
+		V3: writeSampleV3(t, client, name+"-v3"), V4: writeSampleV4(t, client, name+"-v4"),
+		V5: writeSampleV5(t, client, name+"-v5"), V6: writeSampleV6(t, client, name+"-v6"),
+	}
 }
 
 // cutOff calls cut in the middle of a campaign and of a move.
@@ -74,6 +83,9 @@ func checkParts(t *testing.T, client *shardline.Client, parts ...part) {
 		}
 		if p.V5 != "" {
 			openSpace(t, client, string(p.V5)).check(t, aspectsV5)
+		}
+		if p.V6 != nil {
+			openSpace(t, client, p.V6.Space).check(t, p.V6.aspects())
 		}
 		if p.Move != "" {
 			p.Move.check(t, client)
@@ -117,6 +129,12 @@ func checkFixture(t *testing.T, dir string) {
 		t.Parallel()
 		checkParts(t, connect(t, restore(t, filepath.Join(dir, "backup"), 3)), f.Spilled, f.Saved)
 	})
+	if !f.FirstInstant.IsZero() {
+		t.Run(filepath.Base(dir)+" backup's first instant", func(t *testing.T) {
+			t.Parallel()
+			checkParts(t, connect(t, restoreAt(t, filepath.Join(dir, "backup"), f.FirstInstant, 1)), f.Spilled)
+		})
+	}
 }
 
 // backupHolds reports whether one shard of a backup has all these bytes. No request shows the things that it looks for.
@@ -177,9 +195,12 @@ func writeFixture(t *testing.T, dir string, write func(*testing.T, *shardline.Cl
 	options.Wrap = nil
 	cluster = clustertest.Start(t, options)
 	client, taker := connect(t, cluster), newTaker(t, cluster.Addrs()...)
+	backup := t.TempDir()
+	f.FirstInstant = add(t, taker, backup).Taken
 	f.Saved = write(t, client, "saved")
-	var backup string
-	f.Saved.cutOff(t, client, "saved", func() { backup = take(t, taker) }) // this also makes a checkpoint
+	f.Saved.cutOff(t, client, "saved", func() { // A backup also makes a checkpoint.
+		require.NotEmpty(t, add(t, taker, backup).Shards[0].Earlier, "the second instant builds on the first")
+	})
 	tables := func() []string {
 		names, _ := filepath.Glob(filepath.Join(cluster.DataDir(0), "data", "store", "*.sst")) // the pattern is valid
 		return names
