@@ -104,8 +104,8 @@ func (l *loop) linkStages(ctx context.Context, claim *wire.Request) (err error) 
 	_, err = l.space.Session.Call(ctx, l.request(wire.OpLinkStage, claim.Space))
 	if err == nil {
 		l.linkedIn.Store(claim.Space)
-	} else if errcode.Is(err, errcode.Version) { // The cluster is still being upgraded.
-		return nil
+	} else if errcode.Is(err, errcode.Version) || errcode.Is(err, errcode.Invalid) && l.space.Session.ClusterVersion() < wire.Version6 {
+		return nil // The cluster is still being upgraded, and a node of 0.5 does not know the request.
 	}
 	return err
 }
