@@ -29,6 +29,8 @@ type sampleV2 struct {
 	Space string
 	// Token may read Space, and Revoked no longer may. Neither has ever guarded anything.
 	Token, Revoked string
+	// Former are the hashes that the revocation remembers, from release 0.6 on.
+	Former []string `json:",omitempty"`
 	// Due is when the longest delay ends, at the earliest.
 	Due time.Time
 }
@@ -144,7 +146,7 @@ func (s *sampleV2) writeTokens(t *testing.T, client *shardline.Client) {
 	}
 	s.Token, _ = create(s.Space)
 	revoked, record := create(s.Space + "-revoked")
-	s.Revoked = revoked
+	s.Revoked, s.Former = revoked, []string{record.Hash}
 	put(auth.Record{Grant: auth.Grant{Name: record.Name}}.Replacing([]auth.Record{record}))
 }
 
@@ -174,7 +176,7 @@ func (s *sampleV2) checkTokens(t *testing.T, client *shardline.Client) {
 	require.Equal(t, &auth.Grant{Name: s.Space, Role: auth.ReadOnly, Spaces: []string{s.Space}}, grant)
 	_, err = node.Authenticate(s.Revoked, settings)
 	require.ErrorIs(t, err, shardline.ErrUnauthorized)
-	require.Contains(t, auth.Records(settings), auth.Record{Grant: auth.Grant{Name: s.Space + "-revoked"}})
+	require.Contains(t, auth.Records(settings), auth.Record{Grant: auth.Grant{Name: s.Space + "-revoked"}, Former: s.Former})
 }
 
 // writePriorities leaves jobs with priorities waiting, claimed, parked and moved.

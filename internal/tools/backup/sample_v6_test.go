@@ -242,20 +242,19 @@ func (in sampleSpace) pauseEnd(t *testing.T) int64 {
 
 func (s *sampleV6) writeTimedPause(t *testing.T, in sampleSpace) {
 	outJobs(t, in.Client, "resting", 1)
-	_, err := in.PauseFor(bounded(t), intsNamed("resting"), time.Hour)
+	_, err := in.PauseFor(bounded(t), intsNamed("resting"), limits.Delay)
 	require.NoError(t, err)
 	s.PauseEnd = in.pauseEnd(t)
 	require.NotZero(t, s.PauseEnd)
 }
 
-// checkTimedPause finds the pause as it was while the sample is young, and sees it end once the sample is old.
 func (s *sampleV6) checkTimedPause(t *testing.T, in sampleSpace) {
-	if end := in.pauseEnd(t); time.Now().UnixMilli() < s.PauseEnd {
-		require.Equal(t, s.PauseEnd, end)
-		_, err := in.Unpause(bounded(t), intsNamed("resting"))
-		require.NoError(t, err)
+	if time.Until(time.UnixMilli(s.PauseEnd)) < maxWait/2 { // The sample is old, so its pause must end.
+		in.claimOne(t, "resting")
+		return
 	}
-	in.claimOne(t, "resting")
+	require.Equal(t, s.PauseEnd, in.pauseEnd(t))
+	require.True(t, in.call(t, wire.Request{Op: wire.OpRdp, Pattern: encode(t, "resting", 0)}).Paused)
 }
 
 func claimDeferred(t *testing.T, in sampleSpace) wire.Reply {
