@@ -24,8 +24,31 @@ The price is a checkpoint for each instant, so intervals of a few seconds cost m
 | A partial snapshot repeats every record and small bag. | The command cuts those into bundles of about 64 at keys that their hashes pick, and leaves out the bundles that the parent has. They still cross from the node to the command. A change of 1% that is scattered evenly over such keys touches about half of the bundles. |
 | Importing a chain layer by layer would write all the data once for each. | A restore puts the earlier layers' contents into a scratch file, and imports only the last. |
 | Chains grow without end. | A new layer follows an earlier parent once 12 to 19 have one level, and a chain begins anew at twice its live size. No file is rewritten, so pruning only removes. The bounds differ by shard, so that merges do not coincide. |
-| Another history gives the same numbers to other tuples. | The command compares the cluster and its branch. The node compares the checkpoints' landmarks, as replicas do. Either sends the shard whole. A fork that neither shows would give a wrong restore: that takes clones of running machines within one term, or disks that all go back unnoticed and repeat a term's first two entries. A random ID in the cut's own entry would close that. |
+| Another history gives the same numbers to other tuples. | Each cut logs a random ID, and a shard that has not applied that of the last instant is sent whole. See [forks](#forks). |
 | Two commands share a folder, and a bucket has no locks. | One conditional write commits, and is also the fence for pruning, which touches only folders that were listed before it. No lease is needed, so a killed command can be restarted at once. |
+
+## Forks
+
+At first the command compared the cluster's branch, and the node its checkpoints' landmarks, as replicas do. We knew that this missed a fork in mid-term, and then saw it on real processes:
+a node's files were put back in place, and both histories began their term with a backup. The restore then gave the other history's tuples, with no error. With a copied folder the test passed, since that gets a new branch.
+
+| Option | Verdict |
+|---|---|
+| An ID in the catalog, written by the command | It needs no change to the nodes. But it misses a shard that goes back without the catalog, and an ID that reaches a clone after the original was read. |
+| A running checksum of the log | It needs no randomness. But replicas that were upgraded at different times would never agree on it. |
+| Checksums of the tuples that are left out | Each backup would read all the old blocks. |
+| **An ID in the entry that proves the cut** | Chosen. It replaces both comparisons. |
+
+Only the last was built. The guess needed three additions:
+
+- Clones of a running node share its generator of random numbers. So the ID mixes a number from the command, which the kernel draws, with one that the node draws after the freeze.
+- A list of the latest IDs would let backups every minute, or failed tries every 5 s, push out the ID of a daily folder. So a mark replaces the one that it follows, and a header keeps one for each of 16 folders.
+- Before, any entry of a busy leader served as the proof. Now the cut needs its own, so that passes the limits on proposals.
+
+It costs a whole backup when a command that loses a race has cut after the winner, and each time while the cluster's version is below 6.
+One case is left: clones that are made in the milliseconds between the command's request and the freeze, and then both finish that cut with different states and the same random number.
+
+Four planted bugs now belong to continuous backups, in `planted/bugs_backups.go`.
 
 ## Drains
 

@@ -19,13 +19,6 @@ func (n backupNode) Catalog() *catalog.State { return n.state }
 func (n backupNode) AddrOf(id NodeID) string { return n.addrOf(id) }
 func (n backupNode) IsDown(id NodeID) bool   { return n.peers.IsDown(id) }
 
-func (n backupNode) Branch() uint64 {
-	if n.me.Branch == nil {
-		return 0
-	}
-	return n.me.Branch.ID
-}
-
 func (n backupNode) PrepareCut(done func(error)) (*consensus.Cut, error) {
 	return n.host.PrepareCut(done)
 }

@@ -3,7 +3,6 @@ package consensus
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/env"
@@ -24,7 +23,7 @@ import (
 // leader's applied state, so those states together are the cluster at that instant,
 // unless some shard already had a newer leader. Each leader rules that out afterwards,
 // by committing an entry that it proposed after Capture: a majority was then still in
-// its term.
+// its term. That entry has the cut's mark (cut_marks.go).
 const (
 	preparedTicks = 300
 	// frozenTicks is the longest that a caller that has died can hold clients up, unless it had asked for slack.
@@ -56,13 +55,14 @@ type Cut struct {
 	stage    cutStage
 	deadline int
 	parts    []cutPart
+	mark     CutMark
 	// done waits for the end of the present step, if it is not nil.
 	done func(error)
 }
 
 type cutPart struct {
 	leader *leadership
-	// index is the last entry applied at Freeze, and proof the first one proposed after Capture.
+	// index is the last entry applied at Freeze, and proof the one proposed after Capture, or zero until then.
 	index, proof uint64
 	exporter     *store.Exporter
 }
@@ -93,12 +93,13 @@ func (c *Cut) Freeze(end uint32, slack time.Duration) (groups []uint32, err erro
 }
 
 // Capture ends the freeze, and gives done the frozen states by group. The caller closes them.
-func (c *Cut) Capture(done func(map[uint32]*store.Exporter, error)) {
+// The mark must be zero while some node has a version that does not know marks.
+func (c *Cut) Capture(mark CutMark, done func(map[uint32]*store.Exporter, error)) {
 	if c.host.cut != c || c.stage != frozen {
 		done(nil, errCutOver)
 		return
 	}
-	c.stage = capturing
+	c.stage, c.mark = capturing, mark
 	c.done = func(err error) {
 		exporters := map[uint32]*store.Exporter{}
 		for _, part := range c.parts {
@@ -177,11 +178,6 @@ func (c *Cut) advance() (ended bool, err error) {
 		h.checkpointIfDue()
 		c.stage, c.deadline = saving, h.ticks+capturedTicks
 		c.thaw()
-		for i := range c.parts {
-			r := c.parts[i].leader.r
-			r.advance()
-			c.parts[i].proof = r.log.lastIndex() + 1
-		}
 	}
 	if c.stage == saving && !h.checkpoints.running {
 		c.stage, err = confirming, c.pin()
@@ -203,32 +199,20 @@ func (c *Cut) pin() (err error) {
 	return nil
 }
 
-// proven reports whether every leader has applied its proof, and has idle ones propose it.
+// proven reports whether every leader has applied its proof, and has them propose it. A busy Machine would leave that no room.
 func (c *Cut) proven() bool {
 	all := true
-	for _, part := range c.parts {
+	for i := range c.parts {
+		part := &c.parts[i]
 		r := part.leader.r
-		if r.log.lastIndex() < part.proof && r.Propose(nil) {
+		if part.proof == 0 && r.proposeAtAnyLoad(c.mark.entry()) {
 			r.advance()
+			part.proof = r.log.lastIndex()
 		}
-		all = all && r.leadership == part.leader && r.applied.index >= part.proof
+		all = all && r.leadership == part.leader && part.proof > 0 && r.applied.index >= part.proof
 	}
 	return all
 }
 
 // CannotSave reports that the last checkpoint failed. Until one works, this node's share of a cut fails too.
 func (h *Host) CannotSave() bool { return h.checkpoints.failing }
-
-// Descends reports whether one checkpoint of a group has passed through the state of an earlier one, given their headers.
-// It compares landmarks, as replicas do to find a fork (forks.go), and answers no where those cannot tell.
-func Descends(encoded, earlier []byte) bool {
-	now, err := parseHeader(encoded)
-	then, earlierErr := parseHeader(earlier)
-	if err != nil || earlierErr != nil || now.Applied < then.Applied || len(now.Landmarks) == 0 || len(then.Landmarks) == 0 || LossBetween(then.Term, now.Term) {
-		return false
-	}
-	from := max(now.Landmarks[0].Index, then.Landmarks[0].Index)
-	apart := func(m landmark) bool { return m.Index < from || m.Index > then.Applied }
-	shared := slices.DeleteFunc(then.Landmarks, apart)
-	return len(shared) > 0 && slices.Equal(shared, slices.DeleteFunc(now.Landmarks, apart))
-}

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"encoding/json"
 	"testing"
 	"time"
 
@@ -25,7 +24,7 @@ func freeze(w *world, n *node) (*Cut, uint64) {
 // capture returns the last index that the captured state has applied.
 func capture(w *world, cut *Cut) (index uint64, err error) {
 	ended := false
-	cut.Capture(func(exporters map[uint32]*store.Exporter, failure error) {
+	cut.Capture(CutMark{ID: 1}, func(exporters map[uint32]*store.Exporter, failure error) {
 		if ended, err = true, failure; err == nil {
 			saved, _ := parseHeader(exporters[0].Header())
 			index = saved.Applied
@@ -83,28 +82,4 @@ func TestACutFailsIfItsCheckpointDoes(t *testing.T) {
 	cut, _ := freeze(w, leader)
 	_, err := capture(w, cut)
 	require.ErrorIs(t, err, errCutUnsaved)
-}
-
-func TestOnlyACheckpointOfTheSameHistoryDescends(t *testing.T) {
-	at := func(applied, term uint64, marks ...landmark) []byte {
-		encoded, err := json.Marshal(header{Version: headerVersion, Applied: applied, Term: term, Landmarks: marks})
-		require.NoError(t, err)
-		return encoded
-	}
-	first, second := landmark{Term: 2, Index: 10}, landmark{2, 11, 0xaa}
-	earlier := at(50, 2, first, second)
-	require.True(t, Descends(earlier, earlier))
-	require.True(t, Descends(at(90, 3, first, second, landmark{Term: 3, Index: 51}), earlier))
-	require.True(t, Descends(at(90, 3, second, landmark{Term: 3, Index: 51}), earlier))
-	for name, other := range map[string][]byte{
-		"behind":              at(49, 2, first, second),
-		"elected before it":   at(90, 3, first, second, landmark{Term: 3, Index: 50}),
-		"other entries":       at(90, 2, first, landmark{2, 11, 0xbb}),
-		"no common landmarks": at(90, 3, landmark{Term: 3, Index: 51}),
-		"no landmarks":        at(90, 2),
-		"after a loss":        at(90, leastTermAfterLoss+mostLostTerms, first, second),
-		"damaged":             []byte("{"),
-	} {
-		require.False(t, Descends(other, earlier), name)
-	}
 }

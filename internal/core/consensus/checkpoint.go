@@ -33,6 +33,7 @@ type header struct {
 	// Earlier has the landmarks before those, encoded.
 	Earlier []byte    `json:"earlier,omitempty"`
 	Base    savedBase `json:"base,omitzero"`
+	Cuts    cutMarks  `json:"cuts,omitempty"`
 }
 
 func newHeader(at entryID, members Membership) header {
@@ -160,7 +161,7 @@ func (h *Host) checkpoint(candidates []*replica, save func([]*store.Shard, [][]b
 		}
 		r.machine.Save()
 		next := newHeader(r.applied, r.members)
-		next.Sum, next.Base = r.sumAt(r.applied.index), r.bases.shared.saved()
+		next.Sum, next.Base, next.Cuts = r.sumAt(r.applied.index), r.bases.shared.saved(), r.cuts
 		next.Earlier, next.Landmarks = r.landmarksToSave()
 		if r.foundsNext() {
 			next = soleHeader(h.config.Self, h.base(r.group))

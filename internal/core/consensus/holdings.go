@@ -112,7 +112,7 @@ func (h *Host) ReadUnapplied(group uint32, done func(commands [][]byte, err erro
 		var commands [][]byte
 		entries, _ = fill(entries, data)
 		for _, e := range entries {
-			if len(e.Data) > 0 {
+			if isForMachine(e) {
 				commands = append(commands, e.Data)
 			}
 		}

@@ -129,15 +129,14 @@ func (r *replica) Propose(data []byte) bool {
 	if len(data) > MaxEntryBytes {
 		panic("consensus: a proposal is larger than MaxEntryBytes")
 	}
-	if !r.leads() || r.host.stopped() {
+	return r.leads() && r.leadership.unappliedBytes <= maxUnappliedBytes && !r.host.diskIsBehind() && r.proposeAtAnyLoad(data)
+}
+
+func (r *replica) proposeAtAnyLoad(data []byte) bool {
+	if !r.leads() || r.host.stopped() || r.votersChanging() || r.raft.Propose(data) != nil {
 		return false
 	}
-	l := r.leadership
-	if l.unappliedBytes > maxUnappliedBytes || r.host.diskIsBehind() ||
-		r.votersChanging() || r.raft.Propose(data) != nil {
-		return false
-	}
-	l.unappliedBytes += len(data)
+	r.leadership.unappliedBytes += len(data)
 	r.host.stats.Proposals++
 	r.touch()
 	r.keepTicking()

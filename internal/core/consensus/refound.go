@@ -104,7 +104,7 @@ func (r *replica) foundsNext() bool { return r.founding && r.applied.index == r.
 func (r *replica) founded() {
 	h, first := r.host, r.host.newReplica(r.group, r.shard, r.saved, wal.State{Replica: r.saved.Members[0].ID})
 	r.id, r.state, r.log, r.stable, r.members, r.applied = first.id, first.state, first.log, first.stable, first.members, first.applied
-	r.stranger, r.goal, r.membersChanged, h.peers = Member{}, entryID{}, true, nil
+	r.stranger, r.goal, r.cuts, r.membersChanged, h.peers = Member{}, entryID{}, nil, true, nil
 	h.log.Reset(r.group)
 	r.saveState()
 	r.founding, r.trustWritten = false, r.written

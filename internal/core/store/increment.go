@@ -93,13 +93,12 @@ func visitChunk(chunk []byte, number uint64, visit func(k kind, key, value []byt
 	return record, last, nil
 }
 
-// FollowParent leaves out the tuples and bulk records of an encoded Parent. The snapshot stays whole unless descends
-// confirms that its header comes from the parent's, since another history gives the same numbers to other tuples.
-// Call it before the first chunk.
-func (x *Exporter) FollowParent(parent []byte, descends func(header, earlier []byte) bool) {
+// FollowParent leaves out the tuples and bulk records of an encoded Parent. The shard must have passed through
+// that one's state, since another history gives the same numbers to other tuples. Call it before the first chunk.
+func (x *Exporter) FollowParent(parent []byte) {
 	d := decoder{rest: parent}
 	earlier, err := decodeShard(nil, x.home.group, d.bytes())
-	if err != nil || !descends(x.header, earlier.header) {
+	if err != nil {
 		return
 	}
 	ends := map[contentHash]uint64{}

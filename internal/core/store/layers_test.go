@@ -29,7 +29,9 @@ func (r *rig) layerUpon(chain []testLayer, descends bool) (layer testLayer, foll
 			enough, err = packer.Parent.Read(chain[len(chain)-1][number], uint64(number))
 			require.NoError(r.tb, err)
 		}
-		x.FollowParent(packer.Parent.Encode(), func(_, _ []byte) bool { return descends })
+		if descends {
+			x.FollowParent(packer.Parent.Encode())
+		}
 	}
 	for last := false; !last; {
 		chunk, _, err := x.Next(2000)

@@ -48,12 +48,18 @@ type Backups struct {
 type BackupReader struct {
 	// Supports is the highest cluster version whose backups it can label. Absent, it is 1.
 	Supports uint32 `json:"supports,omitempty"`
+	// Follows is the Cut of its last instant. Only a shard that has passed through that builds on a parent.
+	Follows uint64 `json:"follows,omitempty"`
+	// Salt is random, and goes into the new Cut. Clones of a running node draw the same numbers.
+	Salt uint64 `json:"salt,omitempty"`
 }
 
 // Backup is the cluster at one instant.
 type Backup struct {
 	Catalog BackupCatalog `json:"catalog"`
 	Pin     BackupPin     `json:"pin"`
+	// Cut is a random name for the instant, from cluster version 6 on.
+	Cut uint64 `json:"cut,omitempty"`
 }
 
 // BackupCatalog is what a backup holds besides its shards.
@@ -67,8 +73,6 @@ type BackupCatalog struct {
 	// ClusterVersion is at least that of every shard's snapshot. Absent, it is 1.
 	ClusterVersion uint32      `json:"cluster_version,omitempty"`
 	Bags           []BagRecord `json:"bags,omitempty"`
-	// Branch tells the cluster from copies of its folders.
-	Branch uint64 `json:"branch,omitempty"`
 }
 
 // BackupPin says where a backup's shards wait to be read. Holders has a node ID for each shard.
@@ -84,6 +88,7 @@ type BackupChunk struct {
 	Holder uint64 `json:"holder"`
 	Shard  uint32 `json:"shard"`
 	Number uint64 `json:"number"`
-	// Parent may come with the first chunk. It describes an earlier snapshot, whose tuples the node may leave out.
+	// Parent may come with the first chunk. It describes a snapshot from the instant that the reader follows, or from
+	// one on which that was built, whose tuples the node may leave out.
 	Parent []byte `json:"parent,omitempty"`
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/store"
-	"github.com/shardline/shardline/internal/protocol/admin"
 )
 
 // A chain must stay short, and must not fill up with tuples that are gone. So a new layer may take the place of the last
@@ -21,8 +20,8 @@ const (
 )
 
 // layersBelow returns the layers on which a shard's next one builds, and its level.
-func (h *history) layersBelow(shard int, catalog admin.BackupCatalog) (chain []Layer, level int) {
-	if h.last == nil || h.last.Catalog.Branch != catalog.Branch || shard >= len(h.last.Shards) {
+func (h *history) layersBelow(shard int) (chain []Layer, level int) {
+	if h.last == nil || shard >= len(h.last.Shards) {
 		return nil, 0
 	}
 	last, step := h.last.Shards[shard], shard%staggering

@@ -42,6 +42,8 @@ type Manifest struct {
 	Taken   time.Time           `json:"taken"`
 	Catalog admin.BackupCatalog `json:"catalog"`
 	Shards  []Shard             `json:"shards"`
+	// Cut is admin.Backup's.
+	Cut uint64 `json:"cut,omitempty"`
 	// HasEarlier says that the folder had an index when the instant was taken.
 	HasEarlier bool `json:"has_earlier,omitempty"`
 }

@@ -201,6 +201,43 @@ func TestAnInstantDoesNotBuildOnAnotherHistory(t *testing.T) {
 	requireScores(t, restore(t, dir, 1), shared)
 }
 
+// Both histories begin their term with a backup of an idle cluster, so their logs first differ in the middle of that term.
+func TestAnInstantDoesNotBuildOnAHistoryThatForkedWithinATerm(t *testing.T) {
+	t.Parallel()
+	options, dir, older := localcluster.Options{Dir: t.TempDir(), Nodes: 1, Shards: 1}, t.TempDir(), t.TempDir()
+	cluster := clustertest.Start(t, options)
+	scores := writeScores(t, connect(t, cluster), 1000)
+	cluster.Stop()
+	data := options.DataDir(0)
+	require.NoError(t, os.CopyFS(older, os.DirFS(data)))
+
+	cluster = clustertest.Start(t, options)
+	taker := newTaker(t, cluster.Addrs()...)
+	take(t, taker)
+	writeScores(t, connect(t, cluster), 5000)
+	add(t, taker, dir)
+	cluster.Stop()
+
+	// The folders stay, so the node cannot tell that its disk has gone back.
+	require.NoError(t, filepath.WalkDir(data, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		return os.Remove(path)
+	}))
+	require.NoError(t, os.CopyFS(data, os.DirFS(older)))
+	options.Args = []string{"--memory-dir", t.TempDir()}
+	cluster = clustertest.Start(t, options)
+	client, taker := connect(t, cluster), newTaker(t, cluster.Addrs()...)
+	take(t, taker)
+	for range 20 {
+		scores = append(scores, writeScores(t, client, 500)...)
+	}
+	add(t, taker, dir)
+	requireScores(t, restore(t, dir, 1), scores)
+	require.Len(t, add(t, taker, dir).Shards[0].Earlier, 1, "the new history goes on in increments")
+}
+
 func TestAnInstantDoesNotBuildOnADamagedLayer(t *testing.T) {
 	t.Parallel()
 	cluster, dir := clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 1}), t.TempDir()

@@ -2,6 +2,8 @@ package backup
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -84,11 +86,11 @@ func (t *Taker) try(ctx context.Context, h *history) (*Manifest, error) {
 		return nil, err
 	}
 	var begun admin.Backup
-	if err := t.begin(ctx, &begun); err != nil {
+	if err := t.begin(ctx, h.last, &begun); err != nil {
 		return nil, err
 	}
 	instant := h.newInstant(time.Now())
-	m := &Manifest{Taken: instant.Taken, Catalog: begun.Catalog, HasEarlier: len(h.Instants) > 0}
+	m := &Manifest{Taken: instant.Taken, Catalog: begun.Catalog, Cut: begun.Cut, HasEarlier: len(h.Instants) > 0}
 	if m.Shards, err = t.copyShards(ctx, h, instant.Name, begun); err == nil {
 		err = writeManifest(ctx, h.dir, instant.Name, m)
 	}
@@ -123,8 +125,14 @@ func passing(err error) bool {
 	return ok && (!known.Code.Refusal() || known.Code == errcode.Overloaded)
 }
 
-func (t *Taker) begin(ctx context.Context, begun *admin.Backup) error {
-	reply, err := t.insist(ctx, admin.BeginBackup, admin.BackupReader{Supports: wire.LatestVersion}, t.MaxWait, passing)
+func (t *Taker) begin(ctx context.Context, last *Manifest, begun *admin.Backup) error {
+	var salt [8]byte
+	_, _ = rand.Read(salt[:]) // It never fails.
+	reader := admin.BackupReader{Supports: wire.LatestVersion, Salt: binary.BigEndian.Uint64(salt[:])}
+	if last != nil {
+		reader.Follows = last.Cut
+	}
+	reply, err := t.insist(ctx, admin.BeginBackup, reader, t.MaxWait, passing)
 	if passing(err) {
 		return errcode.New(errcode.Unavailable, "could not catch all shards at one instant: %v", err)
 	} else if err != nil {
@@ -184,7 +192,7 @@ func (t *Taker) copyShards(ctx context.Context, h *history, instant string, begu
 			}
 			defer w.file.Discard()
 			reading <- struct{}{}
-			earlier, level := h.layersBelow(shard, begun.Catalog)
+			earlier, level := h.layersBelow(shard)
 			packer := &store.Packer{Parent: h.readParent(ctx, shard, earlier)}
 			err = t.copyShard(ctx, w, packer, admin.BackupChunk{ID: pin.ID, Holder: holder, Shard: uint32(shard)})
 			if <-reading; err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A freeze lasts for one round trip. Its usual limits leave ample room for nearRoundTrip.
@@ -24,9 +25,9 @@ type cutting struct {
 	s    *Service
 	id   uint64
 	done func(reply []byte, err error) // nil once called
-	// supports is the client's. An older one would label the backup with its own format, which
+	// reader is the client. An older one would label the backup with its own format, which
 	// an older program would then restore without the parts that it does not know.
-	supports  uint32
+	reader    admin.BackupReader
 	seekUntil time.Duration
 
 	nodes []consensus.NodeID
@@ -98,6 +99,10 @@ func (k *cutting) capture() {
 		k.lackLeader(uint32(shard))
 		return
 	}
+	if k.backup.Catalog.ClusterVersion >= wire.Version6 {
+		// A clone of this node that parted from it before the freeze has other states, and must get another ID.
+		k.backup.Cut = k.s.env.Random() ^ k.reader.Salt
+	}
 	arrive := k.after(2, func() { k.finish(json.Marshal(k.backup)) })
 	k.round(stepCapture, nil, arrive)
 	k.readCatalog(func(catalog admin.BackupCatalog) {
@@ -116,6 +121,9 @@ func (k *cutting) round(step orderStep, each func(consensus.NodeID, *Reply), nex
 		order := Order{Backup: k.id, Step: step, Freeze: k.freezes[node]}
 		if step == stepFreeze {
 			order.SlackMillis = uint32(k.slack.Milliseconds())
+		}
+		if step == stepCapture {
+			order.Cut, order.Follows = k.backup.Cut, k.reader.Follows
 		}
 		k.s.order(node, order, func(m *Reply, err error) {
 			if err != nil {
@@ -145,13 +153,13 @@ func (k *cutting) readCatalog(next func(admin.BackupCatalog)) {
 			return
 		}
 		view, state := k.s.node.View(), k.s.node.Catalog()
-		if view.ClusterVersion > k.supports {
+		if view.ClusterVersion > wire.OrVersion1(k.reader.Supports) {
 			k.finish(nil, errcode.New(errcode.Version, "the cluster has version %d; take the backup with a newer program", view.ClusterVersion))
 			return
 		}
 		next(admin.BackupCatalog{
 			Cluster: catalog.ClusterName(state.Cluster), ClusterVersion: view.ClusterVersion, Replicas: state.Replicas,
-			Spaces: view.Spaces(), LastSpace: state.LastSpace, Settings: view.SettingsToBackUp(), Bags: view.Bags(), Branch: k.s.node.Branch(),
+			Spaces: view.Spaces(), LastSpace: state.LastSpace, Settings: view.SettingsToBackUp(), Bags: view.Bags(),
 		})
 	})
 }

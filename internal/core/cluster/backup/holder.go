@@ -29,8 +29,10 @@ type holder struct {
 // pin is the states of one backup that are still to be read.
 type pin struct {
 	backup uint64
-	shards map[uint32]*pinnedShard
-	usedAt time.Duration
+	// follows is the cut on which the backup may build.
+	follows uint64
+	shards  map[uint32]*pinnedShard
+	usedAt  time.Duration
 }
 
 type pinnedShard struct {
@@ -79,9 +81,10 @@ func (s *Service) OnOrder(from consensus.NodeID, m *Order) {
 		shards, err := h.cut.Freeze(s.node.Catalog().Shards, m.slack())
 		reply(&Reply{Shards: shards, Freeze: h.freeze}, err)
 	case m.Step == stepCapture && cutting && m.Freeze == h.freeze:
-		h.cut.Capture(func(exporters map[uint32]*store.Exporter, err error) {
+		backup, mark := m.Backup, consensus.CutMark{ID: m.Cut, Follows: m.Follows}
+		h.cut.Capture(mark, func(exporters map[uint32]*store.Exporter, err error) {
 			if err == nil {
-				s.addPin(m.Backup, exporters)
+				s.addPin(backup, mark.Follows, exporters)
 			}
 			reply(&Reply{}, err)
 		})
@@ -114,8 +117,8 @@ func (s *Service) prepareCut(backup uint64, done func(error)) {
 	h.cut, h.cutFor, h.freeze = cut, backup, s.env.Random()
 }
 
-func (s *Service) addPin(backup uint64, exporters map[uint32]*store.Exporter) {
-	p := &pin{backup: backup, shards: map[uint32]*pinnedShard{}, usedAt: s.node.Awake()}
+func (s *Service) addPin(backup, follows uint64, exporters map[uint32]*store.Exporter) {
+	p := &pin{backup: backup, follows: follows, shards: map[uint32]*pinnedShard{}, usedAt: s.node.Awake()}
 	for shard, exporter := range exporters {
 		p.shards[shard] = &pinnedShard{exporter: exporter}
 	}
@@ -148,8 +151,8 @@ func (s *Service) readChunk(p *pin, shard uint32, parent []byte) {
 	var last bool
 	var err error
 	s.env.Go(func() {
-		if follows {
-			held.exporter.FollowParent(parent, consensus.Descends)
+		if follows && consensus.HasPassed(held.exporter.Header(), p.follows) {
+			held.exporter.FollowParent(parent)
 		}
 		chunk, last, err = held.exporter.Next(chunkBytes)
 	}, func() {

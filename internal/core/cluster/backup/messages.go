@@ -8,7 +8,7 @@ type orderStep uint8
 const (
 	stepPrepare orderStep = iota + 1
 	stepFreeze            // SlackMillis → Shards, Freeze
-	stepCapture           // Freeze
+	stepCapture           // Freeze, Cut, Follows
 	stepRead              // Shard, Number, Parent → Chunk
 	stepKeep
 	stepEnd
@@ -30,6 +30,8 @@ type Order struct {
 	SlackMillis uint32 `msg:",omitempty"`
 	// Parent is admin.BackupChunk's.
 	Parent []byte `msg:",omitempty"`
+	// Cut and Follows are a consensus.CutMark.
+	Cut, Follows uint64 `msg:",omitempty"`
 }
 
 // Reply answers an Order.

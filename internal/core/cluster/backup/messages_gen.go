@@ -10,8 +10,8 @@ import (
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.SlackMillis == 0 {
 		zb0001Len--
@@ -60,6 +60,12 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa6, 0x50, 0x61, 0x72, 0x65, 0x6e, 0x74)
 			o = msgp.AppendBytes(o, z.Parent)
 		}
+		// string "Cut"
+		o = append(o, 0xa3, 0x43, 0x75, 0x74)
+		o = msgp.AppendUint64(o, z.Cut)
+		// string "Follows"
+		o = append(o, 0xa7, 0x46, 0x6f, 0x6c, 0x6c, 0x6f, 0x77, 0x73)
+		o = msgp.AppendUint64(o, z.Follows)
 	}
 	return
 }
@@ -146,6 +152,18 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Parent")
 				return
 			}
+		case "Cut":
+			z.Cut, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cut")
+				return
+			}
+		case "Follows":
+			z.Follows, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Follows")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -160,7 +178,7 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Order) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 7 + msgp.Uint64Size + 5 + msgp.Uint8Size + 7 + msgp.Uint64Size + 6 + msgp.Uint32Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 12 + msgp.Uint32Size + 7 + msgp.BytesPrefixSize + len(z.Parent)
+	s = 1 + 3 + msgp.Uint64Size + 7 + msgp.Uint64Size + 5 + msgp.Uint8Size + 7 + msgp.Uint64Size + 6 + msgp.Uint32Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 12 + msgp.Uint32Size + 7 + msgp.BytesPrefixSize + len(z.Parent) + 4 + msgp.Uint64Size + 8 + msgp.Uint64Size
 	return
 }
 

@@ -17,7 +17,6 @@ import (
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // stepTimeout is how long a reply may take.
@@ -38,8 +37,6 @@ type Node interface {
 	Awake() time.Duration
 	Catalog() *catalog.State
 	View() *topology.View
-	// Branch tells the cluster from copies of its folders.
-	Branch() uint64
 	// Sync calls done once View is at least as new as the catalog was at this call.
 	Sync(done func(error))
 	Leader(shard uint32) (consensus.NodeID, bool)
@@ -98,7 +95,7 @@ func (s *Service) Command(command string, body []byte, done func(reply []byte, e
 	case command == admin.GetBackups:
 		s.describe(done)
 	case command == admin.BeginBackup:
-		(&cutting{s: s, id: s.env.Random() | 1, supports: wire.OrVersion1(fields.Supports), done: done, seekUntil: s.node.Awake() + leaderSeekTime}).start()
+		(&cutting{s: s, id: s.env.Random() | 1, reader: fields.BackupReader, done: done, seekUntil: s.node.Awake() + leaderSeekTime}).start()
 	case command == admin.ReadBackup:
 		read := Order{Backup: fields.ID, Step: stepRead, Shard: fields.Shard, Number: fields.Number, Parent: fields.Parent}
 		s.order(consensus.NodeID(fields.Holder), read, func(m *Reply, err error) { done(m.Chunk, err) })

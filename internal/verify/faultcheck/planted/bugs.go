@@ -14,6 +14,7 @@ var (
 
 // Bugs are all the planted bugs. Each package of the product has its own file of them.
 var Bugs = slices.Concat(
+	backupBugs,
 	batchBugs,
 	capBugs,
 	catalogBugs,
