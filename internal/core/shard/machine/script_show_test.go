@@ -183,14 +183,17 @@ func (r *scriptRig) show() string {
 	return strings.Join(parts, "; ")
 }
 
-// describe is show with the counts and marks that a restart must not change either.
+// describe is show with the counts, marks and run times that a restart must not change either.
 func (r *scriptRig) describe() string {
 	text := r.show()
 	for _, m := range r.shards {
 		text += fmt.Sprint("\n", m.Sizes(), m.ClaimCount(), maps.Collect(m.Tallies.Finished()), maps.Collect(m.Tallies.Removed()), maps.Collect(m.Caps.Discarded()))
 		for _, space := range scriptSpaces {
-			jobs := m.BagOf(space.id, wire.Waiting, parseShort("job(0)"))
-			text += fmt.Sprint(m.HasOpenJobs(space.id), m.Past(space.id, tuple.MustParsePattern(parseShort("job(?)"))), m.Claimed(jobs), m.WaitingRunTimes(jobs))
+			jobs, anyJob := m.BagOf(space.id, wire.Waiting, parseShort("job(0)")), tuple.MustParsePattern(parseShort("job(?)"))
+			text += fmt.Sprint(m.HasOpenJobs(space.id), m.Past(space.id, anyJob), m.Claimed(jobs), m.WaitingRunTimes(jobs))
+			for _, record := range m.JobRecords(space.id, anyJob) {
+				text += fmt.Sprintf(" %x", wire.Append(nil, record))
+			}
 		}
 	}
 	return text
