@@ -98,3 +98,17 @@ With 200,000 slots and a longest job of 14 s, [the end fell from 21.1 to 14.8 s]
 - A worker never copies its own job, so a campaign with one worker gains nothing.
 - Until a job with the switch has finished or saved, none is copied.
 - A job that hangs everywhere is never parked, since copies cost no try. It needs a time limit.
+
+## The last job of the bundles
+
+At a million slots, [one job outlasted the run](where-the-time-goes.md#the-bundles). That run kept no record of it, but a small fleet with 2% of its machines sick showed a job with both runs on hung machines for 24 s, where silence is noticed after about 4 s. [Leaving early](leaving-early.md#why-the-bundles-left-late) has the runs and their figures. The model's table above is from before these changes.
+
+| Cause | Now |
+|---|---|
+| Every copy that ended doubled the wait for the next, also one that its worker had handed on in order to leave. | A copy that has saved and is handed on does not count. One that fails, is lost or is silent still does. |
+| A copy on a slow machine saves on time, so it was replaced only after one and a half late ages. | A late job gets a new copy whenever its copy has saved a quarter of the job's time. The oldest run ends, and that does not count either. The waits grow with the job, and each needs saved progress, so a long job cannot be stopped for ever. |
+| Healthy machines left and sick ones stayed, so the last copies often landed on those. | Sick ones leave too. |
+
+No claim ends in a new way, so `saves.pml` is unchanged. The model of campaigns could not show any of this, since its machines never leave.
+
+The limit for silence is still pushed out by many hung runs and by an overload, to 10 s and more for saves a second apart. Such jobs are then copied when they are late.

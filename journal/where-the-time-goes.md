@@ -259,7 +259,7 @@ A slot lost 191 s, or 26.2%: `end` 24.1, `sick` 1.1, `idle` 0.4, `discarded` 0.3
 | Slots paid for, in the next 20 s | 1,000,000 | 977,000 | 840,000 | 57,000 | 16,000 | 13,400 |
 | Slots busy | 872,000 | 312,000 | 48,900 | 2,640 | 216 | 10 |
 
-- **Machines leave far too late.** The bag was empty at about 476 s, and these jobs save every 6 s, so they could be handed on. But half of the machines left only after second 758, and the fleet was over 90% idle from second 660. That is where the money went. The cause was not traced.
+- **Machines leave far too late.** The bag was empty at about 476 s, and these jobs save every 6 s, so they could be handed on. But half of the machines left only after second 758, and the fleet was over 90% idle from second 660. That is where the money went. [The causes](leaving-early.md#why-the-bundles-left-late) were found and mended later.
 - **The end still takes over twice the longest job's 360 s,** though its last jobs hold only about 1.5% of the fleet. One of the last job's two runs had been on a hung machine since second 819. Why its other run had not ended is unknown. The earlier run had 35 jobs left at 1,200 s.
 - **The home shard is still the hot one.** At second 40 its node had 554,000 of the million claims. Its three replicas wrote 137 to 167 MB a second each, and the other servers 13 to 24. From second 240 to 380, two loops were 95% busy, on machines that were 27 and 49% stolen. Settles then took 1.3 s on average, and over 2 million results piled up. A finish's p99 was 35 s, and the longest took 93 s, against 360 s before. No run failed to fetch its state.
 
