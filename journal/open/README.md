@@ -5,6 +5,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | Bug | Kind | State |
 |--:|---|---|
 | 2920 | Hang | [Fixed](../bugs/2920-new-processes-outlast-an-urgent-jobs-delay.md) in 0.6 |
+| 2890 | Other | [Fixed](release-0.6.md#the-documented-programs-of-05) in 0.6, but for the message in Python's `jobs` |
 | 2810, 2811 | Loss, Wrong answer | [Fixed](../breaking-backups-and-rates.md) in 0.6 |
 | 2790 to 2793 | Other | [Fixed](../record-of-the-speed-work.md#what-the-runs-found) in 0.6 |
 | 2720 to 2723 | Loss, Wrong answer, Other | [Fixed](../breaking-the-speed-work.md) in 0.6 |
