@@ -1,6 +1,6 @@
 # The state of every bug
 
-The [README](../../README.md#known-issues) says what each open bug does. Released formats: 1 at b6b8831, 2 at b09b0e1, 3 at 05dc9b3, 4 at 5b892d3d and 5 at 28d4a6db, which adds `testdata/release/0.5`. Format 6 may still change. [The work towards 0.6](towards-0.6.md) has the bugs from 1800 on, and the checks since release 0.5. Some testers only reran a bug's case, or ran the mended code without reproducing the bug. A fixed bug's file names any limit that is left.
+The [README](../../README.md#known-issues) says what each open bug does. Released formats: 1 at b6b8831, 2 at b09b0e1, 3 at 05dc9b3, 4 at 5b892d3d, 5 at 28d4a6db and 6 at 85f56bef, whose code wrote `testdata/release/0.6`. [The work towards 0.6](towards-0.6.md) has the bugs from 1800 on, and the checks since release 0.5. Some testers only reran a bug's case, or ran the mended code without reproducing the bug. A fixed bug's file names any limit that is left.
 
 | Bug | Kind | State |
 |--:|---|---|

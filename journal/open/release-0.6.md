@@ -1,6 +1,6 @@
 # The checks of release 0.6
 
-All ran on three cores of a busy machine, whose host took 14 to 29% of the processors. None is a timing.
+All ran on three cores of a busy machine, whose host took 14 to 24% of the processors. None is a timing.
 
 ## The documented programs of 0.5
 
@@ -27,7 +27,9 @@ A first run was not audited. Its last worker had a mistake in the test's own fun
 
 ## Stored data
 
-FIXTURE
+The folders and backups of 0.1 to 0.5 open whole. `testdata/release/0.6` was written by the code of 85f56bef, and `messages-0.6.json` was saved just after it. The backup has two instants, of which the second builds on the first, and the test restores both. [Its README](../../testdata/release/README.md) lists what the samples have and lack. The new checks were not tried against planted damage.
+
+A rehearsal of that folder failed its check of a revoked token, since 0.6's record also has the token's former hashes. The sample now names those, and the comparison is still exact.
 
 The sample showed that the manual was wrong in one place: values that a save keeps appear with that save, and not with the finish.
 
@@ -41,4 +43,6 @@ The sample showed that the manual was wrong in one place: values that a save kee
 
 ## A real GPU
 
-GPU
+**None could be had, so the manual still calls GPUs untried.** Five requests between 08:53 and 09:46 each found no machine.
+
+The trial ran only with NumPy in place of PyTorch. A script under `work --gpus 0` and a function under `gpus=[0]` each computed a chain of matrix products, got notice at step 7, were killed at step 24, resumed both times, and gave the exact answer. That says nothing of a device's memory or errors.
