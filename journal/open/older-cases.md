@@ -1,6 +1,49 @@
 # The cases of earlier bugs on 0.6
 
-There are 537 behind `../shared/bugs/run fixed`. **364 were run, and 173 were not.** None showed a loss, a wrong answer or another regression, but 15 gave no verdict.
+There are 537 behind `../shared/bugs/run fixed`. All have now been run, but not on one build: 364 at 2ea2cdf1, and the rest at a1641405. **The 364 were not run again.** None showed a loss or a wrong answer. One showed a hang, which is [fixed](../bugs/2920-new-processes-outlast-an-urgent-jobs-delay.md). [Some still have no verdict.](#no-verdict)
+
+To run them, copy `../shared/bugs` and `../shared/cases`, and apply [the patch of their libraries](ids-and-versions-for-older-cases.patch) and [that of 18 cases](amended-older-cases.patch). Someone else has read the first eleven of those, but not the seven of the second run. Compile Python's library first, since the runner writes no bytecode, and that doubles the time of each import.
+
+## The second run
+
+It had three cores, of which the host took 4 to 48%, and each case wants four. Light cases ran nine at a time, and heavy ones three or four. A case that failed ran again beside one or two others. Every run is counted here.
+
+| Cases | Number | Passed at once | Failed at first |
+|---|--:|--:|--:|
+| Those that had not been run | 173 | 153 | 20 |
+| Those without a verdict | 9 | 4: those of 968, 96, 1029 and 12 | 5 |
+| Sections A and B | 22 | 21, of which `guide_starts_one_slot_under_omp` is vacuous | That of 1808 lacked Python 3.14, and passed with it. |
+| Sections C and D | 3 | 2 | That of 1831, which is open: a write waited 10.3 s. |
+
+Section E has no scripts. Seven of the eight [tests of its fixes](../bugs/1851-dashboard-gives-wrong-figures.md) were run, and passed. The four cases that upgrade from a release before 0.5 upgraded from 0.5, and passed.
+
+| Case | Runs | Verdict |
+|---|---|---|
+| `bad_urgent_jobs_stop_python_campaign` | It failed twice, once beside 0.5, which passed. With compiled bytecode it passed in 56 s, and with the fix in 37 s. | **A regression,** 2920 |
+| The three of 88, that of 89, and `named_directed_take_waits_for_the_home` (1009) | Each failed once. | Known and open |
+| `collector_waits_behind_blocked_handler`, `zombies_stop_container_worker` | Each failed once. With `ahead` the first passed, and the second did 590 of 1,000 jobs in time, and then all. | Outdated: a lone slot stores first. The first is `TestACollectorPassesAHandlerThatWaitsForAFinish`. |
+| `half_full_node_never_catches_up`, `catch_up_refuses_writes` | Each filled its disks with the tuples that named takes keep. Both pass once they acknowledge their takes. | Outdated: an HTTP take needs an ID |
+| `joblib_hangs_when_submit_raises` | It missed its 40 s three times, with 295 of 400 calls done in the one that showed it. So did 0.5 beside it. Then it passed. | The machine's load |
+| `range_waits_cause_elections`, `claims_times_waiters` | A request waited 1.0 and 1.2 s against 1 s, and then 0.5 and 0.2 s. | The machine's load |
+| `large_tops_stall_small_requests`, `one_note_slows_its_bag` | A request waited 2.8 s against 1 s, and 0.34 s against 0.15 s. Then they waited 0.8 and 0.06 s. On 0.5 the first waited 18.9 s, under load. | The machine's load |
+| `reconnecting_holders_swamp_the_leader` | It failed at 228 jobs a second, and passed at 1,674. | The machine's load |
+| `frozen_zone_stalls_new_clients` | The median read took 27 s, and then the longest 1 s. | The machine's load |
+| `printing_thread_hangs_work`, `two_loops_crash_on_old_python` | Each missed its 200 s, and passed with compiled bytecode. The second ran on Python 3.11, and its bug needs 3.10. | The machine's load |
+
+### No verdict
+
+**These do not count as passed.** All are bounds on time, and need idle cores.
+
+| Case | What was seen |
+|---|---|
+| `open_waiters_fill_memory` | Its takes had no ID. With IDs, memory stayed in bounds and every take was answered, but in 46 s against 10 s, with 22 unplanned elections. On 0.5 a third were answered in 120 s. |
+| `many_claims_cause_endless_elections` | Twice its claims took longer to make than their leases lasted, and so they did on 0.5. There was no election. |
+| `open_pattern_over_ids` | `cancel` removed 16,000 tuples a second against 20,000. A second run failed too. |
+| `jobs_with_values_deadlock` | 250,447 of 300,000 puts were done at its limit of 300 s, and none in the last 14 s. **That is the second run to end in a pause,** so run this first. |
+| `read_fills_disk` | Its reads used none of the reserve. Cancelling 115 million tuples did not end in time. |
+| `old_priorities_cause_elections` | It was still filling its spaces after 420 s. |
+
+## The first run
 
 The program was that of 2ea2cdf1, so it lacks continuous backups, rates, the fix of 2520 and the last fixes of token rotation. Python's library and the Go cases came from the checkout, which moved on twice. About 15 cases at a time shared three cores, of which the host took up to a third, and each wants four.
 
@@ -14,12 +57,7 @@ The program was that of 2ea2cdf1, so it lacks continuous backups, rates, the fix
 
 The three long cases and 13 of the 14 in Go are among those that passed.
 
-## To go on
-
-Copy `../shared/bugs` and `../shared/cases`, and apply [the patch of their libraries](ids-and-versions-for-older-cases.patch) and [that of the cases below](amended-older-cases.patch). Nobody else has read the second.
-On idle cores, run the 15 without a verdict, and then [those that were not run](older-cases-not-run.txt). Four of those need a release before 0.5, from which no upgrade starts any more. One of them is the only loss or wrong answer in the list, `python_cancel_skips_delayed_after_upgrade`.
-
-## No verdict
+### No verdict then
 
 These missed a time limit on starved cores. **They do not count as passed.**
 
@@ -40,12 +78,12 @@ These missed a time limit on starved cores. **They do not count as passed.**
 
 Seven ran again at b258bc19, on three calmer cores. Those of 916, 97, 972, 66 and 134 passed, and so did `cli_in_loses_tuple_on_hangup`. That of 135 again reached its 200 s, with 10,549 of 60,000 jobs left. Its count never stood still for 30 s, so it is slow and not hung, and still has no verdict.
 
-## Missed a time limit, and passed beside fewer cases
+### Missed a time limit, and passed beside fewer cases
 
 Each failed once and passed once, unchanged: `rival_moves_move_tuples_many_times`, `blocked_wide_update_starves`, `polars_hangs_children`, `work_child_never_exits`, `work_child_hangs_beside_tls_thread`, `nan_result_stops_every_persistent_worker`, `dropping_parked_jobs_stops_healthy_workers` and `client_trapped_by_slow_node`.
 In the second, an add was passed over while its match was stored 15 times. So on slow cores a wide update's turn is a matter of chance.
 
-## Outdated by a rule
+### Outdated by a rule
 
 | Case | Rule | As strict |
 |---|---|---|
@@ -60,7 +98,7 @@ In the second, an add was passed over while its match was stored 15 times. So on
 
 `wide_rdp_waits_for_its_home` fails at its `inp`, before it reaches the `rdp`. That is the open bug 1009, **which every take over HTTP now meets,** because each has an ID.
 
-## Faults of the cases
+### Faults of the cases
 
 All three pass with the patch.
 
