@@ -144,3 +144,28 @@ func TestSmallBulkRecordsThatKeepBeingReplacedDoNotPileUp(t *testing.T) {
 	require.Less(t, total.TableBytesCompacted, total.TableBytesIngested*2/3)
 	require.Eventually(t, func() bool { return r.tableBytes() < total.TableBytesIngested/2 }, time.Minute, time.Millisecond, "the old rounds are kept")
 }
+
+// Two checkpoints each free a part of a table. A later shard's deletions overlap nothing but those, so Pebble leaves them all.
+func TestBulkRecordsThatAreReplacedInOrderDoNotPileUp(t *testing.T) {
+	const steps, perStep, recordBytes = 160, 2, 128 << 10
+	r, random := memoryRig(t, 256<<20), rand.NewChaCha8([32]byte{})
+	later, err := r.engine.Shard(10)
+	require.NoError(t, err)
+	shards, live := []*Shard{r.shard, later}, make([][]uint64, 2)
+	for range steps {
+		for i, s := range shards {
+			for range perStep {
+				record := make([]byte, recordBytes)
+				_, _ = random.Read(record)
+				live[i] = append(live[i], s.AppendBulk(1, record))
+			}
+			for ; len(live[i]) > perStep+1; live[i] = live[i][1:] {
+				s.FreeBulk(1, live[i][0])
+			}
+		}
+		r.saveShards(shards)
+		r.pass(onceIdle / 4)
+	}
+	require.Eventually(t, func() bool { return r.tableBytes() < steps*perStep*recordBytes/2 }, time.Minute, time.Millisecond, "the old records are kept")
+	require.Equal(t, len(live[0])+len(live[1]), r.storedKeys(kindBulk))
+}

@@ -189,3 +189,34 @@ func TestALayerHasLittleButTheChanges(t *testing.T) {
 		require.True(t, bytes.Equal(huge, got))
 	}
 }
+
+// A backup begins a chain anew once that is twice the size which its last layer gives.
+func TestALayerKnowsHowMuchItLeavesOutOfUnevenTuples(t *testing.T) {
+	const count, large = 300, 10 << 10
+	for _, sizes := range [][2]int{{10, large}, {large, 10}} {
+		r, random := memoryRig(t, 256<<20), rand.NewChaCha8([32]byte{})
+		for _, size := range sizes {
+			for range count {
+				content := make([]byte, size)
+				_, _ = random.Read(content)
+				tuple := encode("uneven", content)
+				r.shard.Append(keyOf(1, tuple), 1, tuple)
+			}
+		}
+		first, _ := r.layerUpon(nil, true)
+		packer := Packer{Parent: &Parent{}}
+		_, err := packer.Parent.Read(first[0], 0)
+		require.NoError(t, err)
+		x, err := r.shard.Export()
+		require.NoError(t, err)
+		x.FollowParent(packer.Parent.Encode())
+		for number, last := uint64(0), false; !last; number++ {
+			chunk, _, err := x.Next(1 << 20)
+			require.NoError(t, err)
+			_, last, err = packer.Pack(chunk, number)
+			require.NoError(t, err)
+		}
+		x.Close()
+		require.InEpsilon(t, count*large, packer.LeftOut, 0.2)
+	}
+}

@@ -156,7 +156,14 @@ func (x *Exporter) appendRun(chunk []byte, old *oldBag, key []byte, size, maxByt
 	if end > first {
 		chunk, old.referred = old.refer(chunk, appendNumbers(name, end), end-first, nil), end
 	}
-	return chunk, appendNumbers(name, end+1), size * int((old.referred-first)/width), nil
+	bytes = size * int((old.referred-first)/width)
+	if x.tellsLeftOut && end > lastNumber(key) { // A backup acts on this figure, and the first block may be unlike the rest.
+		blocks := slices.Clip(append(x.home.key(kindBlock), name...))
+		if stored, err := x.view.disk.db.EstimateDiskUsage(appendNumbers(blocks, lastNumber(key)), appendNumbers(blocks, end)); err == nil {
+			bytes = int(stored)
+		}
+	}
+	return chunk, appendNumbers(name, end+1), bytes, nil
 }
 
 // earlierState has what a partial snapshot refers to. It is the replica's own checkpoint, or a backup's Layers.
