@@ -45,6 +45,9 @@ func (e *Engine) tendIndexes(isTick bool) {
 			if isTick && x.hasCaughtUp() {
 				x.mergeOffLoop()
 			}
+			if isTick {
+				x.countHeldTick()
+			}
 			if !x.willGrow() {
 				ready, x.waiting = append(ready, x.waiting...), nil
 			}
@@ -62,11 +65,28 @@ func (x *index) lag() uint64 {
 // hasCaughtUp reports whether at most a short round is left to build.
 func (x *index) hasCaughtUp() bool { return x.lag() <= uint64(x.engine().tuning.segmentTuples) }
 
-// willGrow reports whether a round is under way, or waits only for other work to end.
+// countHeldTick counts the time for which tops wait for the disk's other writes, until the index has caught up.
+func (x *index) countHeldTick() {
+	if x.hasCaughtUp() && len(x.waiting) == 0 {
+		x.heldTicks = 0
+	} else if len(x.waiting) > 0 && !x.building && !x.engine().hasRoomToIndex() {
+		x.heldTicks++
+	}
+}
+
+// ticksToRead is about how long a top takes to read the whole bag, at one read-ahead in each tick.
+func (x *index) ticksToRead() uint64 {
+	const mostTuples = 1 << 13
+	t := &x.engine().tuning
+	return x.bag.weight() / uint64(min(t.readAheadBlocks*t.blockTuples, mostTuples))
+}
+
+// willGrow reports whether a round is under way, or waits only for other work to end. Writes may queue behind
+// checkpoints and snapshots for seconds, so they are worth waiting for only half as long as reading the bag would take.
 func (x *index) willGrow() bool {
 	e := x.engine()
 	if !e.hasRoomToIndex() {
-		return x.building || e.indexWrites > 0
+		return x.building || e.indexWrites > 0 && x.heldTicks <= x.ticksToRead()/2
 	}
 	return x.building || e.indexBuilds > 0 && x.lag() > 0
 }

@@ -71,3 +71,20 @@ func TestARangeThatHasMostOfABagIsReadAheadAndNotPageByPage(t *testing.T) {
 	require.Equal(t, outsizedTuples-1000, matches)
 	require.Less(t, waits, 200)
 }
+
+func TestATopWaitsForTheDiskLessLongThanReadingItsBagWouldTake(t *testing.T) {
+	b := newOutsizedBag(t)
+	b.engine.indexWrites = mostIndexWrites // These never end.
+	var reader Reader
+	values, band := tuple.Interval{High: scoreOrdinal(outsizedTuples)}, tuple.NoNumber
+	readAheads, ticks := outsizedTuples/b.tuning.blockTuples/b.tuning.readAheadBlocks, 0
+	for ; band != values; ticks++ {
+		require.Less(t, ticks, readAheads)
+		if b.tick(); !reader.Waiting() {
+			if band, _ = reader.CutBand(b.shard, b.key, tuple.Ranking{Field: 2, Most: 3}, values, math.MaxUint64, new(math.MaxInt)); reader.Waiting() {
+				band = tuple.NoNumber
+			}
+		}
+	}
+	require.GreaterOrEqual(t, ticks, readAheads/2)
+}

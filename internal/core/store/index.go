@@ -56,6 +56,7 @@ type contents struct {
 	stride                    uint64    // the numbers that one piece is expected to cover
 	building, merging, saving bool      // off the loop
 	waiting                   []*Reader // for more to be covered
+	heldTicks                 uint64    // for which those have waited for room
 	fetchesFilters            bool
 	written                   bool // the disk may hold some of it
 	retryAfter                int  // the tick before which a failed write is not tried again
