@@ -157,6 +157,17 @@ def test_every_link_leads_somewhere():
     assert not broken, "\n".join(broken)
 
 
+def test_the_journal_links_only_to_files_that_exist():
+    """An entry stays as it was written, so a heading that it names may have gone."""
+    broken = [
+        f"{name(page)}: {target}"
+        for page in sorted((ROOT / "journal").rglob("*.md"))
+        for target, _ in links(page)
+        if not target.exists()
+    ]
+    assert not broken, "\n".join(broken)
+
+
 def test_the_readme_links_to_every_page():
     readme, *others = PAGES
     assert set(others) <= {target for target, _ in links(readme)}
