@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one part of the measurements in journal/whole-bill.md on 32 cores, and prints a line of figures for each fleet.
+# Runs one part of the measurements in journal/speed/whole-bill.md on 32 cores, and prints a line of figures for each fleet.
 #   bench/whole-bill.sh PROGRAM campaigns|three-seeds|million|saves|no-saves SEED [FLAG...]
 # Further flags go to every fleet. The full reports and logs are kept in $LOGS.
 set -u

@@ -1,4 +1,4 @@
-/* Two finishes whose losing keep-bests are confirmed beside their commits. Not built yet: journal/one-round-finish.md
+/* Two finishes whose losing keep-bests are confirmed beside their commits. Not built yet: journal/requests/one-round-finish.md
  * has the design.
  *
  * The jobs are on shard J and the best tuple on B. Anyone may lower or raise it at any time, and B never waits for J.

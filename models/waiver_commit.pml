@@ -1,5 +1,5 @@
 /* A follower learns that a waiver is committed, a round trip before its leader could say so. Not built yet:
- * journal/one-round-finish.md has the design.
+ * journal/requests/one-round-finish.md has the design.
  *
  * This is one place in a Raft group's log. Node 0, as a leader, proposes the waiver there, and tells node 1 once it has
  * synced it. That notice may arrive at any later time. Node 1 trusts the waiver if its own replica has synced the same

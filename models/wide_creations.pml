@@ -1,5 +1,5 @@
 /* Searches for two patterns of one wide bag run side by side, and each may create its tuple. A probe's pattern matches both.
- * journal/wide-updates.md has the design. wide_update.pml shows that a search and a probe each find an instant with no stored match.
+ * journal/wide/wide-updates.md has the design. wide_update.pml shows that a search and a probe each find an instant with no stored match.
  *
  * Checked: the probe says "none" only if at some instant there was no tuple, be it stored, or created and yet to be stored.
  *

@@ -1,4 +1,4 @@
-/* A move from a wide bag to a wide bag of another space. journal/wide-bags.md has the design.
+/* A move from a wide bag to a wide bag of another space. journal/wide/wide-bags.md has the design.
  *
  * Bag 0 is the source and bag 1 the target. Any run of the move may take a batch at any time, and its mover may be gone.
  * The take's own entry stores the batch if the target has a part on that shard. Otherwise it is a shipment to the

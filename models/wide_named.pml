@@ -1,4 +1,4 @@
-/* A named take that two gateways run at once while its bag widens. journal/wide-bags.md has the design.
+/* A named take that two gateways run at once while its bag widens. journal/wide/wide-bags.md has the design.
  *
  * Attempt 0 is as in wide_take.pml. Later attempts are entered by compare-and-set as in take_named.pml, but on the bag's
  * home, which also has the record of attempt 0. A gateway may crash, and may not have heard that the bag is wide. A call

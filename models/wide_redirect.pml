@@ -1,4 +1,4 @@
-/* A named out that passes over full shards. journal/wide-bags.md has the design.
+/* A named out that passes over full shards. journal/wide/wide-bags.md has the design.
  *
  * The name's home enters each attempt that goes to a part. After a miss there, a gateway either enters another, or makes
  * the next one at the home without entering it. So an entry also bars the home from the attempts up to its own.

@@ -1,5 +1,5 @@
 /* A wide bag whose span grows and narrows while a probe, a scan or a blocked take runs.
- * journal/wide-bags.md has the design.
+ * journal/wide/wide-bags.md has the design.
  *
  * Shard 0 is the bag's home. A shard is a linearizable log whose leader's memory can vanish at any time.
  * The home's orders to open or drain a part, and the answers that it has closed, may be lost, repeated and reordered.

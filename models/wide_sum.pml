@@ -1,4 +1,4 @@
-/* Adds of ints and floats to one sum, while its bag of ints and its bag of floats widen and narrow. journal/ints-and-floats.md has the design.
+/* Adds of ints and floats to one sum, while its bag of ints and its bag of floats widen and narrow. journal/requests/ints-and-floats.md has the design.
  *
  * Both bags have their home on shard 0, and a cell is one bag on one shard. An add without a match at the home is pending,
  * and a round searches the spans of both bags. A sum that becomes a float stays on its shard, so the home first lists that shard

@@ -1,5 +1,5 @@
 /* A take with a library ID, whose bag widens while its client moves from gateway to gateway.
- * journal/wide-bags.md has the design.
+ * journal/wide/wide-bags.md has the design.
  *
  * Shard 0 is the bag's home, and shard 1 has a part at times. A copy without an attempt is attempt 0, which is today's
  * directed take. Once the home has applied Widen, it answers "wide" to any attempt 0 that has no record, and logs nothing.

@@ -1,4 +1,4 @@
-/* Two updates of a wide bag, each "change a match, or create one", beside a probe. journal/wide-updates.md has the design.
+/* Two updates of a wide bag, each "change a match, or create one", beside a probe. journal/wide/wide-updates.md has the design.
  *
  * The home logs an update as pending unless it has a match itself. Its leader sees the pending ones through in rounds.
  * It probes the home and the parts, and logs what it found. That entry runs the updates at the home, or

@@ -1,4 +1,4 @@
-/* A wait over two stages whose bags are wide. journal/wide-bags.md has the design.
+/* A wait over two stages whose bags are wide. journal/wide/wide-bags.md has the design.
  *
  * A finished job may make a job of the other stage, so work can go round in a circle. The finish's own entry stores it if
  * that bag has a part on the job's shard. Otherwise it goes to that bag's home, as a tuple or as an update that

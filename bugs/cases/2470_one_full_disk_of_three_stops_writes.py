@@ -1,6 +1,6 @@
 """Another program nearly fills the disk of one node of three, so its replicas have nowhere to go.
 Right: the two nodes with room go on storing tuples, as they would if the third were dead.
-CONTROL=1 kills the full node; see journal/a-full-server.md."""
+CONTROL=1 kills the full node; see journal/storage/a-full-server.md."""
 
 import os
 import subprocess

@@ -13,7 +13,7 @@ import (
 // and leaves a whole machine idle. The pace therefore only keeps a crowd from taking most of the cores at once. Each
 // handshake is charged the processor time of its thread. The time that it waited for a core is no cost, and charging that
 // would shut a crowd out just when the servers are small or their host is busy.
-// journal/crowds.md has the measurements.
+// journal/cluster/crowds.md has the measurements.
 
 // Handshakes may take handshakeShare of the node's cores, and save that up for savedTime, so that only a crowd waits.
 const handshakeShare, savedTime = 1.0 / 3, 2 * time.Second

@@ -8,7 +8,7 @@ although both other nodes had every tuple. A dead node's spare did the same, and
 **Cause.** A move gave the successor its vote, and removed the old voter a commit later. In between there were four voters, and the two sound ones were no majority.
 
 **Fix.** The two change places through a joint membership, in which the voters that stay are a majority. It can end either way, so the old voter still keeps its copy until
-its successor has proved itself. That mends the zone too. [Joint memberships](../joint-memberships.md) has the design and the model's results.
+its successor has proved itself. That mends the zone too. [Joint memberships](../cluster/joint-memberships.md) has the design and the model's results.
 
 **Tests.** `cluster.TestAShardOutlivesAReplacementThatFailsAtAnyStage`, `TestAShardOutlivesADeadNodesSpareAtAnyStage` and `TestAShardOutlivesAZoneAtAnyStageOfAMoveWithinIt`
 fail at 6, 3 and 12 of their stages without the fix. The simulation has the faults "replacement lost at its vote" and "new node lost at its vote", and `consensus.TestChaosWithJointChanges` goes back and forth.

@@ -6,5 +6,5 @@
 - **Cost.** Each take of members logs one more entry. If a taker dies between its take's commit and its confirmation, the last job comes a minute late.
 - **What that left.** An undo still comes too late after a minute without a connection, or after 3 s from a library of 0.4, which confirms nothing. No rule can mend the first. A shard cannot tell a dead taker from one that will return, so it must hold the group for the day in which an undo is allowed, or refuse the undo and lose the tuples, or let it come late.
 - **Also weighed.** A late undo could take back a last job that still waits. That would pass the case, but a blocked worker claims that job at once. Putting a silent taker's members back, as for a claim, would let a taken tuple return.
-- **Fix in 0.6.** Members are claimed or cancelled, and never taken, so the hold is gone. See [members are never taken](../members-are-never-taken.md).
+- **Fix in 0.6.** Members are claimed or cancelled, and never taken, so the hold is gone. See [members are never taken](../jobs/members-are-never-taken.md).
 - **Test.** `sim.TestNoTakeGetsAMember`, `machine.TestMembersAreCancelledAndNeverTaken`.

@@ -24,6 +24,6 @@ A wait for `("jbo", ?int)` beside waiting `("job", 1)` is a mistake in one progr
 
 ## The fix
 
-The caller now says whether it expects a job. A pattern that has never had one fails a wait while its space has open jobs, unless the caller allows an empty stage. See [the design](../marks-of-stages.md).
+The caller now says whether it expects a job. A pattern that has never had one fails a wait while its space has open jobs, unless the caller allows an empty stage. See [the design](../jobs/marks-of-stages.md).
 
 The tests are `TestAMisspeltWaitFailsBesideOtherJobs` in `test` and `httpapi`, and `test_a_misspelt_wait_fails_beside_other_jobs`.

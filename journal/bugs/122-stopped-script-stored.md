@@ -18,4 +18,4 @@ A scheduler that signals a quick script, spares the witness until that script ha
 
 **Cost.** A slot idles after each job: as long again for jobs of 2 to 25 ms, 25 ms for jobs up to 0.5 s, 5% up to 5 s, and 0.25 s for longer ones and for its first. The 20 ms jobs above ran at about half their rate. Bug 251 made the wait longer.
 
-**Later.** The waits in the slot and the witnesses gave way to [holding every result](../late-stops.md), which `cli.TestSignalGrace` tests.
+**Later.** The waits in the slot and the witnesses gave way to [holding every result](../workers/late-stops.md), which `cli.TestSignalGrace` tests.

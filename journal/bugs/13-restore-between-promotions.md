@@ -6,7 +6,7 @@
 
 **Cause.** A restored group went from one voter to three by two promotions. With two voters, the loss of either stops it.
 
-**Fix.** Both learners get their votes in one [joint change](../joint-memberships.md), whose majority is the first node and either of them.
+**Fix.** Both learners get their votes in one [joint change](../cluster/joint-memberships.md), whose majority is the first node and either of them.
 The first node's own disk remains the only one that counts until the restore ends. If it is lost, nothing has been served yet, and the restore is run again.
 
 **Test.** `cluster.TestARestoreOutlivesAJoiningNodesFolderAtAnyStage`.

@@ -6,10 +6,10 @@
 
 **Cause.** Children were forked from the supervisor's thread, whose context variables and thread-local values are empty.
 
-**Fix.** They come from a template that the caller's thread forks. See [the design](../python-children.md).
+**Fix.** They come from a template that the caller's thread forks. See [the design](../python/python-children.md).
 
 **Test.** Python's `test_children_and_their_replacements_have_the_caller_s_settings`.
 
 **Cost.** One more process for each loop.
 
-Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python/python-new-interpreters.md#tests) names the tests that replace those above.

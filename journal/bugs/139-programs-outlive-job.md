@@ -14,4 +14,4 @@ open.
 **Cost.** A scan of `/proc` when a child ends. Jobs have no controlling terminal. A program that made its own session outlives a crash of its child, as a daemon
 does.
 
-Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python/python-new-interpreters.md#tests) names the tests that replace those above.

@@ -7,7 +7,7 @@
 **Cause.** Past its share for silent shards, a gateway ended writes with `outcome_unknown`, which no loop repeated.
 
 **Fix.** The gateway keeps only such a write's slot, and asks its client for it again when the shard is back. Loops also repeat a request after `outcome_unknown`, which a node of 0.2 still gives.
-See [waiting for a shard](../waiting-for-a-shard.md).
+See [waiting for a shard](../requests/waiting-for-a-shard.md).
 
 **Tests.** `sim.TestShardsWithAMajorityServeWhileOthersAreDown`, `TestALoopRepeatsEveryRequestWhoseErrorWillPass`, `session.TestAWriteThatItsNodeAsksForAgainIsTheSameRequest` and Python's `test_outages.py`.
 

@@ -6,4 +6,4 @@
 - **Fix.** The gateway notes gaps between its ticks, and sends no setting within 200 ms after one of over 500 ms.
 - **Test.** `gateway.TestASettingThatIsReadAfterAFreezeWaitsForItsCancel`.
 - **Limit.** This goes by time. A shorter freeze, or a hang-up that takes longer to be read, still lets the setting run.
-- **Replaced.** Release 0.6 has [versions of settings](../versions-of-settings.md) in place of this timer.
+- **Replaced.** Release 0.6 has [versions of settings](../requests/versions-of-settings.md) in place of this timer.

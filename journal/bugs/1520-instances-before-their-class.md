@@ -12,4 +12,4 @@ Such an instance still misses its `__setstate__` and its `__new__`, which a name
 
 ## The fix
 
-It ended with [the copier](../import-and-compare.md). A notebook's variables are now set after the class is complete. An instance with such hooks that the class holds itself is refused, and an imported class is never rebuilt. The test is the row "instances with hooks that their own class names" of `test_copies_agree.py`.
+It ended with [the copier](../python/import-and-compare.md). A notebook's variables are now set after the class is complete. An instance with such hooks that the class holds itself is refused, and an imported class is never rebuilt. The test is the row "instances with hooks that their own class names" of `test_copies_agree.py`.

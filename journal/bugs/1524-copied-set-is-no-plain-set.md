@@ -8,4 +8,4 @@ A trial sent plain sets. The type was then right, but a set of eight texts came 
 
 ## The fix
 
-It ended with [the copier](../import-and-compare.md). Sets are plain, and code that may depend on their order is refused. The test is the row "the type of a set" of `test_copies_agree.py`.
+It ended with [the copier](../python/import-and-compare.md). Sets are plain, and code that may depend on their order is refused. The test is the row "the type of a set" of `test_copies_agree.py`.

@@ -8,6 +8,6 @@ A trial waited without a bound for jobs that another thread had entered. A job t
 
 ## The fix
 
-The loop counts once at its limit, and raises `Unfinished` while any job is open, also one of its own. This reverses the decision of 1211. A program with a pool leaves `until_done` out, and calls `wait` afterwards. See [the design](../marks-of-stages.md).
+The loop counts once at its limit, and raises `Unfinished` while any job is open, also one of its own. This reverses the decision of 1211. A program with a pool leaves `until_done` out, and calls `wait` afterwards. See [the design](../jobs/marks-of-stages.md).
 
 The tests are `test_a_loop_at_its_limit_is_unfinished_while_its_own_jobs_run`.

@@ -8,4 +8,4 @@ A fix must see who makes each setting, as that of [1562](1562-reading-the-enviro
 
 ## The fix
 
-It ended with [the copier](../import-and-compare.md). Nothing is undone between the calls of one program. The test is `test_a_cached_loader_s_setting_lasts_although_the_call_names_its_setter`.
+It ended with [the copier](../python/import-and-compare.md). Nothing is undone between the calls of one program. The test is `test_a_cached_loader_s_setting_lasts_although_the_call_names_its_setter`.

@@ -6,4 +6,4 @@ A trial ran such hooks last and then restored the tables, so that none would hol
 
 ## The fix
 
-It ended with [the copier](../import-and-compare.md). There are no placeholders any more, and a variable is set before the instances inside it get their state. The test is the row "a hook that reads its own table" of `test_copies_agree.py`.
+It ended with [the copier](../python/import-and-compare.md). There are no placeholders any more, and a variable is set before the instances inside it get their state. The test is the row "a hook that reads its own table" of `test_copies_agree.py`.

@@ -6,4 +6,4 @@ Such an object mostly holds a log, which cannot be copied. Carrying the object o
 
 ## The fix
 
-It ended with [the copier](../import-and-compare.md). A child sets the hook again as it imports. One that was set later is compared, and refused by name. The test is the row "a callable object that shows warnings" of `test_copies_agree.py`.
+It ended with [the copier](../python/import-and-compare.md). A child sets the hook again as it imports. One that was set later is compared, and refused by name. The test is the row "a callable object that shows warnings" of `test_copies_agree.py`.

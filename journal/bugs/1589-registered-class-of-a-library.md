@@ -4,4 +4,4 @@ The fix of [1587](1587-registered-sequence.md) covers only classes that are copi
 
 ## The fix
 
-It ended with [the copier](../import-and-compare.md). A child registers the class again as it imports. A later `register` is refused as a setter. The test is the row "module: registered class" of `test_copies_agree.py`.
+It ended with [the copier](../python/import-and-compare.md). A child registers the class again as it imports. A later `register` is refused as a setter. The test is the row "module: registered class" of `test_copies_agree.py`.

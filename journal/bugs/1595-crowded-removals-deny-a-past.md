@@ -4,6 +4,6 @@ This is what the fix of [1591](1591-removals-erase-a-past.md) leaves. If none of
 
 ## The fix
 
-Each bag has a lasting mark, and one that finds no room makes the answer "cannot tell". See [the design](../marks-of-stages.md).
+Each bag has a lasting mark, and one that finds no room makes the answer "cannot tell". See [the design](../jobs/marks-of-stages.md).
 
 The tests are `TestRandomHistoriesGetTheModelsAnswerOrARefusal` and `TestACrowdOfBagsLeavesOtherPastsAlone`.

@@ -10,6 +10,6 @@
 
 ## The fix
 
-Marks replace the tallies, so a crowd of one family of bags says nothing about another. An unknown past never counts as begun, and gets the same 30 s in `wait` as in a worker. See [the design](../marks-of-stages.md).
+Marks replace the tallies, so a crowd of one family of bags says nothing about another. An unknown past never counts as begun, and gets the same 30 s in `wait` as in a worker. See [the design](../jobs/marks-of-stages.md).
 
 The tests are `TestACrowdOfBagsLeavesOtherPastsAlone`, `TestACrowdOfBagsNeitherBeginsNorErasesAStage` and `cli.TestWait/part`.

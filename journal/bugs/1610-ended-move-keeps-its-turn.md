@@ -7,4 +7,4 @@
 - **Limit.** If a move's gateway dies, or the move ends at another gateway, a turn may still have to lapse.
 - **Tests.** `gateway/moveturns_test.go`.
 
-The moves' turns were replaced by [steps](../steps-of-moves.md).
+The moves' turns were replaced by [steps](../requests/steps-of-moves.md).

@@ -6,4 +6,4 @@ Looking up such a method by name in the child was tried. If its class holds the 
 
 ## The fix
 
-It ended with [the copier](../import-and-compare.md). A call that changes a generator of which others have a copy is always refused, with the remedy, so nothing watches for seeds. The test is the row "a generator that seeds itself through a stored method" of `test_copies_agree.py`.
+It ended with [the copier](../python/import-and-compare.md). A call that changes a generator of which others have a copy is always refused, with the remedy, so nothing watches for seeds. The test is the row "a generator that seeds itself through a stored method" of `test_copies_agree.py`.

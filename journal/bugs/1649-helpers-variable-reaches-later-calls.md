@@ -6,4 +6,4 @@ No fix was tried. Looking for `os.environ` among the library's arguments would c
 
 ## The fix
 
-It ended with [the copier](../import-and-compare.md). A process serves one program, whose calls share it as plain calls do. No other program sees its environment. The test is `test_two_programs_on_one_worker_see_nothing_of_each_other`.
+It ended with [the copier](../python/import-and-compare.md). A process serves one program, whose calls share it as plain calls do. No other program sees its environment. The test is `test_two_programs_on_one_worker_see_nothing_of_each_other`.

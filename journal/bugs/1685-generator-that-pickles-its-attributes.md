@@ -4,4 +4,4 @@ The last tester of Python's copies found this, and 0.4 does not have it. If a su
 
 ## The fix
 
-It ended with [the copier](../import-and-compare.md). As for 1648, nothing is added to a generator any more, and the call is refused with the remedy. The test is the row "a generator that pickles its attributes" of `test_copies_agree.py`.
+It ended with [the copier](../python/import-and-compare.md). As for 1648, nothing is added to a generator any more, and the call is refused with the remedy. The test is the row "a generator that pickles its attributes" of `test_copies_agree.py`.

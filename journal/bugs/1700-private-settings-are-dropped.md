@@ -6,4 +6,4 @@ The same fix pickles each private attribute on trial, so 400 nodes that name the
 
 ## The fix
 
-It ended with [the copier](../import-and-compare.md). The object is imported, or pickled with all its attributes, or refused. The test is the row "a private table with a connection" of `test_copies_agree.py`.
+It ended with [the copier](../python/import-and-compare.md). The object is imported, or pickled with all its attributes, or refused. The test is the row "a private table with a connection" of `test_copies_agree.py`.

@@ -6,8 +6,8 @@
 
 **Cause.** The copy had a second history with later terms, under the same cluster ID, and Raft preferred it.
 
-**Fix.** The rehearsal begins a [branch](../branches.md) before it writes anything, so its nodes are strangers to the original's for good.
+**Fix.** The rehearsal begins a [branch](../cluster/branches.md) before it writes anything, so its nodes are strangers to the original's for good.
 
 **Tests.** `cluster.TestOriginalKeepsItsHistoryBesideUsedCopies` and the others in `branch_test.go`.
 
-**Cost.** See [branches](../branches.md).
+**Cost.** See [branches](../cluster/branches.md).

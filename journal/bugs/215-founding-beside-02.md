@@ -5,7 +5,7 @@ Empty nodes, one with `--found`, start at the addresses of members whose replica
 ## Why
 
 The folders are empty, the flags name only each other, and no member of 0.2 calls. So the nodes read and receive exactly what they did at the first founding, when they had to found.
-[Founding](../founding.md) has the argument, a tester's check of it, and the first ways out.
+[Founding](../cluster/founding.md) has the argument, a tester's check of it, and the first ways out.
 
 ## What a second review looked for
 
@@ -21,6 +21,6 @@ A fix needs some input that differs between the two days. These were left. They 
 
 ## How it ended
 
-One member of 0.3 closes the gap, since it calls the absent ones. Release 0.4 [no longer runs beside 0.2](../old-releases.md), so every cluster that it can join has such members.
+One member of 0.3 closes the gap, since it calls the absent ones. Release 0.4 [no longer runs beside 0.2](../cluster/old-releases.md), so every cluster that it can join has such members.
 The case passes with 0.3 as the old release: one cluster, and none of 30 probes misses the tuple. `cluster.TestAWipedRackRejoinsAndFoundsNoSecondCluster` keeps that.
 Empty nodes that are started with `--found` beside a running cluster of 0.2, against the upgrade's instructions, still cannot know of it.

@@ -6,7 +6,7 @@
 
 **Cause.** `dev` separated its nodes without asking who else held replicas.
 
-**Fix.** It separates them only if they hold all replicas. Otherwise they are copies like any under `serve`; see [branches](../branches.md).
+**Fix.** It separates them only if they hold all replicas. Otherwise they are copies like any under `serve`; see [branches](../cluster/branches.md).
 
 **Tests.** `cluster.TestNodesAreNotSeparatedFromOthersThatHoldTheirReplicas`.
 

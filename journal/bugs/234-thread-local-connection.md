@@ -13,4 +13,4 @@ settings stay. The old values are kept alive, so that no finalizer ends the prog
 
 **Cost.** A walk over those values as a child starts. Context variables and gevent's locals are not examined.
 
-Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python/python-new-interpreters.md#tests) names the tests that replace those above.

@@ -9,7 +9,7 @@
 **Fix.** `wal/tail.go`. The only copy refuses to start, and leaves its log as it is, if the mirror shows that the batch was synced, or if it is one bit of an entry away from sound.
 Without the mirror, one bad bit in its header or a state is corrected instead, because a tear can look like that and a power cut must not stop the node.
 
-Those guesses erred both ways, and [receipts](../receipts.md) have replaced them.
+Those guesses erred both ways, and [receipts](../storage/receipts.md) have replaced them.
 
 **Tests.** `wal.TestTheOnlyCopyOfALogNeverDropsItsLastBatchForOneBadBit`. `TestDamageIsNeverTakenForATornTail` exempted the last batch, and no longer does.
 

@@ -14,4 +14,4 @@ So a fleet in which hardly any worker fails 3 new jobs still succeeds, as does o
 
 **Cost.** One more line in some parked jobs' errors, and one scan of the parked jobs by each worker that ends in doubt.
 
-The reports have since been [replaced](../verdicts.md), with their tests.
+The reports have since been [replaced](../workers/verdicts.md), with their tests.

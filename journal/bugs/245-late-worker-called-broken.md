@@ -15,4 +15,4 @@ A report is missing if its worker has left before that. There is none either if 
 
 **Cost.** As for 244.
 
-The reports have since been [replaced](../verdicts.md), with their tests.
+The reports have since been [replaced](../workers/verdicts.md), with their tests.

@@ -12,4 +12,4 @@
 
 **Cost.** By calculation, a slot does half as many jobs of 2 ms to 0.25 s as with no wait, 80% at 1 s and 95% at 5 s. More `--jobs` fill that time.
 
-**Later.** The waits in the slot and the witnesses gave way to [holding every result](../late-stops.md), which `cli.TestSignalGrace` tests.
+**Later.** The waits in the slot and the witnesses gave way to [holding every result](../workers/late-stops.md), which `cli.TestSignalGrace` tests.

@@ -12,4 +12,4 @@
 
 **Cost.** A worker whose script prints a name of up to three digits and a path with that name loses its first try.
 
-**Later.** A line is now [read by itself](../reading-columns.md), and a cell with two readings needs `--results`. The tests of package `worker/results` replace those above.
+**Later.** A line is now [read by itself](../workers/reading-columns.md), and a cell with two readings needs `--results`. The tests of package `worker/results` replace those above.

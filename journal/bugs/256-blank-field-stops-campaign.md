@@ -14,4 +14,4 @@ A script that prints only some of the job's values, or leaves out the tuples tha
 
 **Cost.** None.
 
-**Later.** A line is now [read by itself](../reading-columns.md), and a cell with two readings needs `--results`. The tests of package `worker/results` replace those above.
+**Later.** A line is now [read by itself](../workers/reading-columns.md), and a cell with two readings needs `--results`. The tests of package `worker/results` replace those above.

@@ -12,4 +12,4 @@
 
 **Cost.** Each question for a turn searches the list of at most 256 moves.
 
-The moves' turns were replaced by [steps](../steps-of-moves.md).
+The moves' turns were replaced by [steps](../requests/steps-of-moves.md).

@@ -12,4 +12,4 @@
 
 **Cost.** The first batch after a failure may wait 3 s instead of 1 s.
 
-The moves' turns were replaced by [steps](../steps-of-moves.md).
+The moves' turns were replaced by [steps](../requests/steps-of-moves.md).

@@ -10,4 +10,4 @@
 
 **Tests.** `cluster.TestCopiesBesideOriginalsOfAnOlderReleaseBecomeABranch`.
 
-**Cost.** The original logs a warning of a stranger. [Branches](../branches.md) lists what remains if the original is down.
+**Cost.** The original logs a warning of a stranger. [Branches](../cluster/branches.md) lists what remains if the original is down.

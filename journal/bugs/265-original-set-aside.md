@@ -11,4 +11,4 @@ Even then the data goes to `other-branch-*`, which unlike `set-aside-*` is never
 
 **Tests.** `cluster.TestOriginalsKeepTheirDataBesideABranchThatTheyAreToldToJoin`, and `TestMovedClusterTakesInGatewaysNewNodesAndOldDisks` for the kept folder.
 
-**Cost.** More old disks wait for an operator, and the kept folder takes room. A testimony has one more field. See [branches](../branches.md).
+**Cost.** More old disks wait for an operator, and the kept folder takes room. A testimony has one more field. See [branches](../cluster/branches.md).

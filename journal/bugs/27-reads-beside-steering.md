@@ -8,7 +8,7 @@ Counts of 1,000,000 jobs ranged from 486,156 to 2,000,000, and `top` left out so
 **Cause.** These reads walk the bags in steps. A move, an update or a promotion appends its tuple to a bag, and so takes it across the walk's place.
 
 **Fix.** The leader tells each read that is under way of every insert and removal in its bags. A count stays with its leader and corrects its sums, `top` ranks a replaced
-tuple at once, and a scan has a view. See [the design](../reads-beside-steering.md). A scan that has lost its view and may be wrong gets the new code `scan_lost`, and `export -o` and `table` start again.
+tuple at once, and a scan has a view. See [the design](../requests/reads-beside-steering.md). A scan that has lost its view and may be wrong gets the new code `scan_lost`, and `export -o` and `table` start again.
 
 **Tests.** `leader/views_test.go`, and the simulation's `steady.go`, which scans, counts and ranks tuples that are moved and updated under faults. `planted/bugs_views.go` shows that both can fail.
 The simulation's count of a delayed tuple has its selective pattern back.

@@ -12,4 +12,4 @@
 
 **Cost.** None. Other code that polls for a missing thread is ended only by `time_limit`.
 
-Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python/python-new-interpreters.md#tests) names the tests that replace those above.

@@ -6,7 +6,7 @@
 
 **Cause.** The fix of 240 took a batch that was one bit from sound for a damaged one.
 
-**Fix.** A bad last batch that the [receipt](../receipts.md) does not cover is dropped, whatever it looks like.
+**Fix.** A bad last batch that the [receipt](../storage/receipts.md) does not cover is dropped, whatever it looks like.
 
 **Tests.** `wal.TestTheOnlyCopyOfALogDropsATornWriteThatIsOneBitFromSound` and `TestAReceiptCoversWhatWasReportedAndNoMoreAtAnyPowerCut`.
 The first case made its tear by putting back one page after the write had been confirmed. That is now damage, as in [289](289-large-last-write.md), and is refused.

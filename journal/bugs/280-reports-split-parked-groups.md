@@ -6,4 +6,4 @@
 - **Fix.** The summary leaves that line out, as it does the host's.
 - **Test.** `dashboard.TestAWorkersReportIsNoPartOfAnErrorsSummary`.
 
-The reports have since been [replaced](../verdicts.md), with their tests.
+The reports have since been [replaced](../workers/verdicts.md), with their tests.

@@ -7,4 +7,4 @@
 - **Test.** `test_every_way_to_seed_from_the_job_repeats`.
 - **Cost.** None.
 
-Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python/python-new-interpreters.md#tests) names the tests that replace those above.

@@ -5,7 +5,7 @@ An unnamed take lost a tuple if its caller hung up behind over 16 KiB of pipelin
 ## Why
 
 The node may undo a take only if it knows that the caller has not got the tuple. So it needs a sign from the caller's machine after the commit, and a proxy that acknowledges for its callers passes on none.
-[HTTP takes](../http-takes.md#what-haproxy-still-hides) has the first attempt.
+[HTTP takes](../requests/http-takes.md#what-haproxy-still-hides) has the first attempt.
 
 ## The second attempt
 

@@ -6,7 +6,7 @@
 
 **Cause.** Without the mirror, the node guessed whether the batch was torn or damaged. It called it damaged only for one bad bit in an entry of up to 16 KiB.
 
-**Fix.** The guess is gone. The only copy syncs a [receipt](../receipts.md) before it confirms a batch, and never drops what that covers.
+**Fix.** The guess is gone. The only copy syncs a [receipt](../storage/receipts.md) before it confirms a batch, and never drops what that covers.
 
 **Tests.** `wal/receipt_test.go`, and `cluster.TestALoneNodeRefusesItsDamagedLastWriteAfterAPowerCut`.
 

@@ -14,4 +14,4 @@ Turns are not replicated. After an election the first to ask goes first, and whi
 
 **Cost.** One unlogged call of cluster version 3 for each batch. A move that is left unfinished holds its rivals up for 3 s.
 
-The moves' turns were replaced by [steps](../steps-of-moves.md).
+The moves' turns were replaced by [steps](../requests/steps-of-moves.md).

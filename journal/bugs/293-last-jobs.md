@@ -30,7 +30,7 @@ Only a run that is known to be good could tell true twins apart. Repeating a fin
 ## The answer of release 0.3
 
 Neither answer loses a job: in both, F is parked with its errors, the worker says how many jobs are parked, and `parked requeue` brings them back. So the rule goes by which twin is the likelier. It errs towards success,
-since every library has bad molecules, and few faults begin in a campaign's last round. [verdicts.md](../verdicts.md) has the rules that were tried, and how often each was wrong.
+since every library has bad molecules, and few faults begin in a campaign's last round. [verdicts.md](../workers/verdicts.md) has the rules that were tried, and how often each was wrong.
 
 With a share p of bad jobs, about one worker in 1/p³ ends with three in a row: one in a thousand at 10%, and one in a million at 1%. But every worker's exit code counts, so a fleet meets 392 far more often.
 For 6,000 workers, that is up to 6 false errors in each campaign at 10%, and one in 170 campaigns at 1%. With 128 workers and 10%, the model's other rules included, 2 to 12 of 40 campaigns had one.

@@ -6,4 +6,4 @@
 - **Fix.** A child runs in a copy of the context that lacks the variables which hold a connection, by the same rule.
 - **Test.** `test_each_child_opens_its_own_connection_in_a_context_variable`.
 
-Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python/python-new-interpreters.md#tests) names the tests that replace those above.

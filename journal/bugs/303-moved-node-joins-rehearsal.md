@@ -6,7 +6,7 @@
 
 **Cause.** A node that might be a copy joined any branch that listed its address, at once and with its log. A rehearsal lists all the nodes that were not copied for it.
 
-**Fix.** [One rule](../branches.md#the-rule) replaces those cases. A log enters another branch only at its founding. A moved node goes to another branch no sooner than an unmoved one:
+**Fix.** [One rule](../cluster/branches.md#the-rule) replaces those cases. A log enters another branch only at its founding. A moved node goes to another branch no sooner than an unmoved one:
 once its own has been silent for 3 s, and only if the other answers at an address where it looks for its own.
 
 **Tests.** `cluster.TestAMovedNodeStaysOutOfARehearsalThatCallsIt`. `TestMoveWithoutOneNodeGoesOnOnceVouchedFor` demanded that a late folder keep its log, which mixes two histories if it was copied later.

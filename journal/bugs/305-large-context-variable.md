@@ -6,4 +6,4 @@
 - **Fix.** For a context variable, only a connection that is found counts. One that lies behind more objects than that stays shared.
 - **Test.** `test_children_keep_a_large_table_in_a_context_variable`.
 
-Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python/python-new-interpreters.md#tests) names the tests that replace those above.

@@ -28,5 +28,5 @@ A function that opens its own connection does not meet this.
 
 ## Fix
 
-Children are [never forked](../python-new-interpreters.md), so none has the program's connection. A job that uses it is refused at once, and `setup=` gives each child and each successor its own.
+Children are [never forked](../python/python-new-interpreters.md), so none has the program's connection. A job that uses it is refused at once, and `setup=` gives each child and each successor its own.
 The tests are `test_what_cannot_be_copied_is_refused_at_no_cost` and `test_a_successor_makes_its_own_connection`.

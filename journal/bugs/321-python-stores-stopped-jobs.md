@@ -7,7 +7,7 @@
 **Cause.** Only a child that died of the signal waited for the worker's own. A program that traps it returns to a function that then returns too.
 
 **Fix.** A child reports whether a job had a program, which the kernel's counts show even for native code. The supervisor holds that job's finish, or the charge of its try, for 0.25 s, and hands it back
-if the loop is stopped meanwhile. The child goes on with the next job. See [late stops](../late-stops.md).
+if the loop is stopped meanwhile. The child goes on with the next job. See [late stops](../workers/late-stops.md).
 
 **Test.** Python's `test_work_late_stops.py`.
 

@@ -7,4 +7,4 @@
 - **Test.** `test_each_child_has_its_own_workings_for_an_event_loop_in_a_variable`.
 - **Cost.** None. A loop of uvloop is native, and is not renewed.
 
-Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python/python-new-interpreters.md#tests) names the tests that replace those above.

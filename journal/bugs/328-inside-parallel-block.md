@@ -7,4 +7,4 @@
 - **Test.** `test_no_child_is_inside_joblib_s_parallel_block`, and `test_joblib_works_inside_the_program_s_parallel_block` where joblib is installed.
 - **Cost.** None.
 
-Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python/python-new-interpreters.md#tests) names the tests that replace those above.

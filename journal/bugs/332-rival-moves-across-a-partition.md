@@ -14,4 +14,4 @@ The first shard stays, since it orders the usual case at once, and alone sees a 
 
 **Cost.** One more round trip for each batch, to as many shards as the pattern has. A shard that has just fallen silent delays a batch by a second.
 
-The moves' turns were replaced by [steps](../steps-of-moves.md).
+The moves' turns were replaced by [steps](../requests/steps-of-moves.md).

@@ -6,7 +6,7 @@
 
 **Cause.** Eras, a partial fix of [93](93-copied-cluster.md). The accepted loss took the catalog back behind an era, so the nodes that remembered it contradicted the next one.
 
-**Fix.** Eras are removed. [Branches](../branches.md#eras-which-were-tried-and-undone) says why they were not mended.
+**Fix.** Eras are removed. [Branches](../cluster/branches.md#eras-which-were-tried-and-undone) says why they were not mended.
 
 **Test.** `cluster.TestSoundNodesRejoinACatalogThatAnAcceptedLossTookBack`.
 

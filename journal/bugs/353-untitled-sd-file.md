@@ -6,4 +6,4 @@
 - **Fix.** Values with a line break or a tab are not asked for.
 - **Test.** `worker.TestABlankTitleMayBeEchoedWithoutTheTextOfItsMolecule`.
 - **Cost.** Bug 290's remainder now covers such jobs too. A line that leaves out a value which it could hold still needs `--results`, since it is also the line of a script that finds no score.
-- **Later.** A line is now [read by itself](../reading-columns.md), and a cell with two readings needs `--results`. The tests of package `worker/results` replace those above.
+- **Later.** A line is now [read by itself](../workers/reading-columns.md), and a cell with two readings needs `--results`. The tests of package `worker/results` replace those above.

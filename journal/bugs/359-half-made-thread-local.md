@@ -7,4 +7,4 @@
 - **Test.** `test_a_function_that_the_program_has_tried_sets_itself_up_again`.
 - **Cost.** Such a child's first job runs up to three times, and counts once. A function that catches the error itself is not helped.
 
-Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python/python-new-interpreters.md#tests) names the tests that replace those above.

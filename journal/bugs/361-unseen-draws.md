@@ -9,4 +9,4 @@ Jobs that run `bits.state = bits.jumped().state` and then draw get the same numb
 
 ## Fix
 
-Children are [never forked](../python-new-interpreters.md), and a generator of the program's is not copied. A job that touches it in any way is refused, with the two remedies named. The test is `test_what_cannot_be_copied_is_refused_at_no_cost`.
+Children are [never forked](../python/python-new-interpreters.md), and a generator of the program's is not copied. A job that touches it in any way is refused, with the two remedies named. The test is `test_what_cannot_be_copied_is_refused_at_no_cost`.

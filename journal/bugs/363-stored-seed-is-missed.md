@@ -7,4 +7,4 @@
 - **Test.** `test_a_job_may_seed_through_a_stored_method_with_the_program_s_seed`.
 - **Cost.** Seeding in a child takes a few more calls.
 
-Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python/python-new-interpreters.md#tests) names the tests that replace those above.

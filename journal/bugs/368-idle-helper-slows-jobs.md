@@ -12,4 +12,4 @@
 
 **Cost.** A quick job whose lasting helper is signalled alone is covered only for that shorter time. A chain of jobs that really run programs still makes four steps a second.
 
-Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python/python-new-interpreters.md#tests) names the tests that replace those above.

@@ -6,7 +6,7 @@
 
 **Cause.** The catalog's group went back in time and used its versions and space IDs again. Nodes drop a version whose number they have seen, and applied later entries on top of the lost history.
 
-**Fix.** An accepted loss of the catalog's group begins a generation, as a rebuild does (`cluster/accepted_loss.go`). [Accepted losses](../accepted-losses.md) has the design.
+**Fix.** An accepted loss of the catalog's group begins a generation, as a rebuild does (`cluster/accepted_loss.go`). [Accepted losses](../cluster/accepted-losses.md) has the design.
 Changes that any running node has heard of are now kept.
 
 **Tests.** `cluster/renewal_test.go`.

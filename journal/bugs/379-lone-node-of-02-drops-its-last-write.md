@@ -1,6 +1,6 @@
 # 379. A lone node that reboots from 0.2 drops a damaged last write
 
-**Found by** a tester of the fixes of disks, as what [receipts](../receipts.md) left.
+**Found by** a tester of the fixes of disks, as what [receipts](../storage/receipts.md) left.
 
 **How it shows.** With one bad bit in the last write of release 0.2 and a reboot into this release, the node serves 4 of 5 confirmed tuples.
 

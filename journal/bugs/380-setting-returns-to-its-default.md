@@ -18,4 +18,4 @@ A setting that is kept in another local, or in a plain variable, does not meet t
 
 ## Fix
 
-Children are [never forked](../python-new-interpreters.md). The local is copied with the program's values, and its connection becomes a placeholder whose first use is refused with `setup=` named. The test is `test_what_cannot_be_copied_is_refused_at_no_cost`.
+Children are [never forked](../python/python-new-interpreters.md). The local is copied with the program's values, and its connection becomes a placeholder whose first use is refused with `setup=` named. The test is `test_what_cannot_be_copied_is_refused_at_no_cost`.

@@ -7,4 +7,4 @@
 - **Test.** `test_a_function_that_catches_every_error_sets_itself_up_again`.
 - **Cost.** None beyond that of 359.
 
-Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python/python-new-interpreters.md#tests) names the tests that replace those above.

@@ -9,4 +9,4 @@
 - **Tests.** `gateway.TestAMoveWaitsForACircleThatNoOneShardSees` and `TestAMoveWithoutNeighboursAsksForItsTurnOnceASecond`.
 - **Cost.** A move with neighbours asks once more at its start. Any other now asks once a second, and no longer for each batch.
 
-The moves' turns were replaced by [steps](../steps-of-moves.md).
+The moves' turns were replaced by [steps](../requests/steps-of-moves.md).

@@ -17,4 +17,4 @@ So of the two bugs, the one that 0.2 had is kept. [361](361-unseen-draws.md) sta
 
 ## Fix
 
-Children are [never forked](../python-new-interpreters.md), and a generator of the program's is not copied. A job that touches it in any way is refused, with the two remedies named. The test is `test_what_cannot_be_copied_is_refused_at_no_cost`.
+Children are [never forked](../python/python-new-interpreters.md), and a generator of the program's is not copied. A job that touches it in any way is refused, with the two remedies named. The test is `test_what_cannot_be_copied_is_refused_at_no_cost`.

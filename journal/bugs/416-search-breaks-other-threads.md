@@ -7,4 +7,4 @@
 - **Test.** `test_the_search_of_the_program_s_objects_keeps_none`.
 - **Cost.** None.
 
-Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python/python-new-interpreters.md#tests) names the tests that replace those above.

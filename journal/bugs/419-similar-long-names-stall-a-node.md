@@ -6,7 +6,7 @@
 
 **Cause.** A long key's label was its path in a radix tree, in which the first key to come went straight on. Sorted mutants made that a chain, and a lookup on the loop made three seeks for each link.
 
-**Fix.** The tree is gone. [A label now holds only a key's rank](../long-keys.md), and lookups bisect. How alike the keys are no longer matters within a checkpoint or a snapshot. The node answers after 0.5 s.
+**Fix.** The tree is gone. [A label now holds only a key's rank](../storage/long-keys.md), and lookups bisect. How alike the keys are no longer matters within a checkpoint or a snapshot. The node answers after 0.5 s.
 
 **Tests.** `store.TestPointMutantsGetShortLabelsAndAreFoundInFewSeeks` and `TestLabelsKeepTheirOrderAndStayShort`.
 

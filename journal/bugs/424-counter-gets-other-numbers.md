@@ -7,4 +7,4 @@
 - **Test.** `test_jobs_that_set_a_counter_or_put_a_state_back_get_a_plain_loop_s_numbers`, `test_children_part_after_a_job_that_has_read_a_state_and_drawn`.
 - **Cost.** [396](396-restored-state-repeats.md) and part of [361](361-unseen-draws.md) are open again. Release 0.2 has both.
 
-Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python/python-new-interpreters.md#tests) names the tests that replace those above.

@@ -7,4 +7,4 @@
 - **Test.** `test_a_job_runs_once_whatever_it_keeps_beside_its_connection`.
 - **Cost.** [380](380-setting-returns-to-its-default.md) is open again, as in 0.2.
 
-Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python/python-new-interpreters.md#tests) names the tests that replace those above.

@@ -7,4 +7,4 @@
 - **Test.** `test_a_job_runs_once_whatever_it_keeps_beside_its_connection`, `test_a_repeat_starts_the_time_limit_anew`. The tests' `once_in_each_child` again fails on a repeat.
 - **Cost.** A function that only probes for the program's connection, and does without it, is still repeated once in each child, since it looks like that of 381.
 
-Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python/python-new-interpreters.md#tests) names the tests that replace those above.

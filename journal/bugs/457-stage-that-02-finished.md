@@ -38,6 +38,6 @@ The case once ran to its time limit, because it waited for cluster version 4, wh
 
 ## The fix
 
-A late worker passes `--allow-empty`, and succeeds at once. Without that it still exits with 6, which is now the rule: what the cluster cannot tell is refused, and the error names the flag. The proof above holds, so nothing else could answer. See [the design](../marks-of-stages.md).
+A late worker passes `--allow-empty`, and succeeds at once. Without that it still exits with 6, which is now the rule: what the cluster cannot tell is refused, and the error names the flag. The proof above holds, so nothing else could answer. See [the design](../jobs/marks-of-stages.md).
 
 The tests are `cli.TestWait/part`, and the release samples in `tools/backup`.

@@ -1,6 +1,6 @@
 # 458. Replicas diverged if only some had the tests' small thresholds
 
-- **Found by** the tester who followed up [suspicions](../suspicions.md). Release 0.2 has it too.
+- **Found by** the tester who followed up [suspicions](../checks/suspicions.md). Release 0.2 has it too.
 - **How it showed.** One node of three had `SHARDLINE_TEST_SMALL_THRESHOLDS`. Once it led, over 20 of 100 taken tuples were back.
 - **Cause.** Three thresholds decided what a logged command does: whether a take with a range gets a stand-in for a pick that has gone, how many returned jobs are listed,
   and which records a dropped space renews, and so when they are forgotten. The case shows only the first. The third was found by reading the machine's other thresholds.

@@ -4,7 +4,7 @@
 - **How it shows.** Two nodes go back to snapshots from before some reboots, and the loss is accepted while a gateway is down. When that returns, both restart as superseded, and no shard has a leader.
   Nothing is lost, and a second `--accept-loss` mends it. `status` advises a backup, which would give up more.
 - **Cause.** The gateway remembers later starts of those nodes (`consensus/starts.go`), and an accepted loss skips terms but not starts.
-- **Fix.** [`shardline recover`](../recover.md) starts a new branch. The gateway is a stranger when it returns, and forgets the starts that it knew as it follows.
+- **Fix.** [`shardline recover`](../cluster/recover.md) starts a new branch. The gateway is a stranger when it returns, and forgets the starts that it knew as it follows.
 - **Test.** `cluster.TestAGatewayThatRemembersLaterStartsDoesNotUndoARecovery`.
 
 ## An attempt, which was undone

@@ -7,5 +7,5 @@
   By reading, nodes that remember the lost terms go on believing in their leaders, and `needsSnapshot` refuses the pruned replicas for good.
 - **Not attempted.** Skipping terms on trusted replicas too would declare a loss in healthy groups, and let a clone outrank its original, as the attempt at [471](471-returning-node-undoes-a-loss.md) did.
   Keeping the node from answering or from pruning would change ordinary vouching, for a fault that is beyond a minority of disks.
-- **Fix.** [`shardline recover`](../recover.md) judges each shard from the reports of all nodes, while they are paused. One whose replicas lack a move that the catalog knows of is founded again, whether they are in doubt or not.
+- **Fix.** [`shardline recover`](../cluster/recover.md) judges each shard from the reports of all nodes, while they are paused. One whose replicas lack a move that the catalog knows of is founded again, whether they are in doubt or not.
 - **Test.** `cluster.TestAFormerVoterThatReturnsDoesNotSpoilARecovery`, at 27 timings of the return.

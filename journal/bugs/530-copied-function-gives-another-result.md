@@ -1,7 +1,7 @@
 # 530. A function that was sent by value gave another result than the program
 
 - **Found by** running 65 small programs both under `space.work` and as plain loops. They were written to find differences. With the first version of the copying, 40 differed in silence and 5 parked every job.
-  [Another trial](../python-new-interpreters.md) mended a few of those.
+  [Another trial](../python/python-new-interpreters.md) mended a few of those.
 - **Cause.** Pickle keeps less than a fork does, and a child's libraries start anew.
 
 | What differed | Fix |

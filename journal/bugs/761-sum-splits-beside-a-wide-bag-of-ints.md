@@ -10,4 +10,4 @@
 ## The fix
 
 An update without a match at the home is pending, and its round searches the spans of the whole family. The gateway's refusal has gone, so it no longer matters when or why a bag widened.
-[The design](../ints-and-floats.md#wide-bags) has the other options and the tests.
+[The design](../requests/ints-and-floats.md#wide-bags) has the other options and the tests.

@@ -6,7 +6,7 @@
 
 **Cause.** Nothing counted a waiting request, or its calls and copies on each shard.
 
-**Fix.** See [the accounts of memory](../memory-accounts.md). The same 18,000 takes now peak at 373 MiB: 9,738 are served within 4.7 s, and the others are refused at once.
+**Fix.** See [the accounts of memory](../requests/memory-accounts.md). The same 18,000 takes now peak at 373 MiB: 9,738 are served within 4.7 s, and the others are refused at once.
 
 **Tests.** `gateway/account_test.go` and `leader.TestWaitersOfManyGatewaysKeepWithinTheirShare`.
 

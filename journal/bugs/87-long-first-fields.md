@@ -8,7 +8,7 @@
 
 **A first fix** refused first fields over 128 KiB. That lowered a documented limit, and was undone.
 
-**Fix.** The store gives Pebble [a short key that sorts alike](../long-keys.md), and keeps the whole one in the value. Leaders keep no key of over 512 bytes for display, where it was never shown.
+**Fix.** The store gives Pebble [a short key that sorts alike](../storage/long-keys.md), and keeps the whole one in the value. Leaders keep no key of over 512 bytes for display, where it was never shown.
 In a build with cgo, glibc then still kept about 110 MiB of freed cache blocks, so blocks from 128 KiB on are now mapped by themselves.
 
 **Tests.** `store.TestLongFirstFieldsStayOutOfPebblesKeys`, `TestLongKeysAreFoundAndKeepTheirOrder`, `TestLongKeysAreStoredWholeWhileAnEarlierReleaseMayReturn` and `leader.TestLongNamesAreNotKeptForDisplay`.

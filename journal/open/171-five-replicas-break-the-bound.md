@@ -32,7 +32,7 @@ The tests are `TestACollectorThatAsksForMuchLeavesTheWindowToOthers` and `TestRe
 
 **A second run of that last row, on a later build, stalled for 11.4 s:** a `top` and an `rdp` by a range. No `wait` was late. The short form had the same stall, whose cause is in the last table here.
 
-The older stalls of [saturated loops](../five-replicas.md) came after three minutes and more, when one node led most shards.
+The older stalls of [saturated loops](../checks/five-replicas.md) came after three minutes and more, when one node led most shards.
 
 ## The short form failed in the same way
 
@@ -98,7 +98,7 @@ The case's last run had it. Not tried: letting a walk go on at its shard's next 
 
 ## Probes while members change
 
-The [release's check](../check-of-the-release.md) had 169 stalls of up to 8.2 s, on three nodes with 64 shards. Nearly all began within three seconds of a node joining or leaving, and ended together. They were probes of many shards, and updates that wait for such probes.
+The [release's check](../checks/check-of-the-release.md) had 169 stalls of up to 8.2 s, on three nodes with 64 shards. Nearly all began within three seconds of a node joining or leaving, and ended together. They were probes of many shards, and updates that wait for such probes.
 Counts of all shards took 0.1 to 0.3 s meanwhile, so no shard was down. While leaders move, each probe logs a mark on every shard, and that checker seldom repeats a pattern. Those entries are the first suspect, and the limit of 128 marks the second. Neither was tested.
 
 `checker -strict -seed 404 -nodes 3 -shards 64 -faults add-remove -workloads lin,trip -kinds plain,keyed` shows a milder form in 45 s, on four cores of a busy machine.
@@ -193,12 +193,12 @@ These are all the runs, on eight cores of a machine with one shared disk. The tr
 
 ## After the steps of moves
 
-Moves no longer grow with the shards, and have no turns. The short form still fails on starved cores, on other requests. [Those runs](../steps-of-moves.md#the-short-form) point to admission and to changes of members.
+Moves no longer grow with the shards, and have no turns. The short form still fails on starved cores, on other requests. [Those runs](../requests/steps-of-moves.md#the-short-form) point to admission and to changes of members.
 
 ## Admitting once
 
-Charging a request for its whole fan-out [made the stalls longer](../admitting-once.md). Waits, listings and settings have [fewer round trips](../budgets-of-round-trips.md) now. The case has not been run since.
+Charging a request for its whole fan-out [made the stalls longer](../requests/admitting-once.md). Waits, listings and settings have [fewer round trips](../requests/budgets-of-round-trips.md) now. The case has not been run since.
 
 ## The oldest request first
 
-[That lost too](../oldest-first.md), and its file has the latest runs and what is left.
+[That lost too](../requests/oldest-first.md), and its file has the latest runs and what is left.

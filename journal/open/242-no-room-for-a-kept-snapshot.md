@@ -1,7 +1,7 @@
 # 242. Two stores are lost while the third lags, and no snapshot was kept for it
 
 One node of three is away while the others confirm more than their logs keep. Then both their stores are destroyed. The logs are sound, but do not reach back to the third store.
-[Kept snapshots](../damage.md#a-sound-store-behind-the-kept-log) bridge that gap if there is room and time for them. Otherwise the shard stops, with no wrong answer, until `shardline recover` gives up what the third store lacks.
+[Kept snapshots](../storage/damage.md#a-sound-store-behind-the-kept-log) bridge that gap if there is room and time for them. Otherwise the shard stops, with no wrong answer, until `shardline recover` gives up what the third store lacks.
 
 **What to avoid.** Bring a node back, or replace it, before the tuples stored since it left take a quarter of the room that the others then had beyond twice their reserve.
 

@@ -17,9 +17,9 @@ That holds for every W, also one that depends on the job or on earlier jobs. So 
 
 | Way out | Why it is no fix |
 |---|---|
-| Trace the program and all that it starts | It would show their signals. But the work may run under a container daemon or on another host, or be stopped by a file or a closed pipe, and then runs A and B are alike again. Tracing also [changes what sound programs do](../late-stops.md#looking-for-evidence). |
+| Trace the program and all that it starts | It would show their signals. But the work may run under a container daemon or on another host, or be stopped by a file or a closed pipe, and then runs A and B are alike again. Tracing also [changes what sound programs do](../workers/late-stops.md#looking-for-evidence). |
 | Watch signals through audit or eBPF | It has the same blind spots, and needs root. |
-| Keep an idle process beside each program | [That is done](../late-stops.md#a-forked-witness). It sees a signal to the group, and none to the program's ID. |
+| Keep an idle process beside each program | [That is done](../workers/late-stops.md#a-forked-witness). It sees a signal to the group, and none to the program's ID. |
 | Start programs with SIGTERM blocked or ignored | A program can undo that, and until it does, its own `kill` and `timeout` stop working. |
 | Take the result back when the signal comes | It may have been taken by then, and a taken tuple is final. Nor does the worker know which of its results were cut. |
 | Store results only when the worker ends | That is W again. Campaigns whose jobs write jobs, and workers that never end, would store nothing. |

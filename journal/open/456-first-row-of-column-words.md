@@ -2,7 +2,7 @@
 
 In a table without a header, `load` drops a first row such as `sugar,rt` unasked, as earlier releases do. To avoid it, give `--no-header` for every table that has no header.
 
-[The rule for first rows](../first-rows.md) ended the larger part of this bug: one word above numbers, as in `aspirin,max_time`, no longer makes a header (`tabular.TestARowOfWordsThatCouldNameColumnsIsNotDropped`).
+[The rule for first rows](../files/first-rows.md) ended the larger part of this bug: one word above numbers, as in `aspirin,max_time`, no longer makes a header (`tabular.TestARowOfWordsThatCouldNameColumnsIsNotDropped`).
 What is left is a row of data that has all that proves a header:
 
 | The row has | As data | Its twin, a header |

@@ -5,7 +5,7 @@ No other workload does, and no answer is wrong. With `-kinds wide` alone, the lo
 
 ## The cause
 
-I logged each [round](../wide-updates.md). On those cores any hop takes about 0.3 s, and a round had five in a row: the home's watch, the parts' watches, their marks, the second pass and `Resolve`.
+I logged each [round](../wide/wide-updates.md). On those cores any hop takes about 0.3 s, and a round had five in a row: the home's watch, the parts' watches, their marks, the second pass and `Resolve`.
 So a round took 1.2 to 1.9 s, with one pattern as with twenty. An update waited for the round under way, and then for its own. It needed another if the span had grown meanwhile, or if its match was taken before `Resolve`.
 A finish also waits for the updates of earlier finishes from its shard. A probe waited for a round that might create its match, and started again whenever any span of that home changed.
 
@@ -47,7 +47,7 @@ Open takes in the plain space were nearly as slow. One node's profile had about 
 
 After [1201](../bugs/1201-new-leader-makes-probes-log-everywhere.md), the case passed once, when the virtual machine had all its time. With 10 to 20% stolen, its command had 484 stalls of up to 14.8 s, in plain and keyed spaces too. A third run was cut short. So the bug stays open.
 
-The failed run also reported 62 tuples of `trip` as lost. That workload stops collecting after 40 s, and in each of those rounds its last `inp` had still returned tuples. So the record shows no loss. [An experiment](../checks-of-changed-tests.md#the-62-tuples-of-trip) repeated such a report, and found every tuple.
+The failed run also reported 62 tuples of `trip` as lost. That workload stops collecting after 40 s, and in each of those rounds its last `inp` had still returned tuples. So the record shows no loss. [An experiment](../checks/checks-of-changed-tests.md#the-62-tuples-of-trip) repeated such a report, and found every tuple.
 
 ## After 1300 to 1307
 

@@ -11,9 +11,9 @@ Take one group, a shard or the catalog, on disks A, B and C. Copy all three at o
 1. A's node stays down, and B and C confirm writes. Then B's disk goes back to its copy, and all three start. One disk has gone back, so the promises hold: A and B must catch up with C, which alone has the writes.
 2. A rehearsal confirms the same writes on the copies of B and C. Then the untouched A and B start beside the copy of C. They must not catch up with it.
 
-Every byte on the three disks that meet is the same in both, and so is all that their machines can show. Only the operator knows which writes were real. A program that asks stops for one old disk beside a node that was down. The nodes [now do ask](../asking-about-a-restored-disk.md), so what has no fix is a majority of clones, and the rows of [what stays open](#what-stays-open).
+Every byte on the three disks that meet is the same in both, and so is all that their machines can show. Only the operator knows which writes were real. A program that asks stops for one old disk beside a node that was down. The nodes [now do ask](../cluster/asking-about-a-restored-disk.md), so what has no fix is a majority of clones, and the rows of [what stays open](#what-stays-open).
 
-The argument needs the original to have committed nothing in that group since the copying, and the clone's machine to look like the original's. [Branches](../branches.md#clones-at-the-same-addresses) tells of eras, the first attempt at the rest.
+The argument needs the original to have committed nothing in that group since the copying, and the clone's machine to look like the original's. [Branches](../cluster/branches.md#clones-at-the-same-addresses) tells of eras, the first attempt at the rest.
 
 ## The ways that are closed
 
@@ -24,7 +24,7 @@ The argument needs the original to have committed nothing in that group since th
 | An upgrade was tried on copies of folders of 0.1 or 0.2, or on clones of 0.3's | Folders without a record found a branch if they start together (`identity/unrecorded.go`). | The same |
 | Such a copy of a `dev` folder took over the running nodes that had joined the original | This release refuses to start beside them. | `upgrade.TestAnOldReleaseIsUpgraded…` |
 | A gateway took the clone's catalog and passed on its `space empty` (found as 441), or the gateway was the clone | A node keeps the copy that it started with to itself, until its replicas have their answers or the catalog's leader has that version. | `TestAGatewayNeitherTakes…` |
-| The rehearsal or the original accepted a loss | A [recovery](../recover.md) starts a branch. | `TestARehearsedRecoveryCosts…` |
+| The rehearsal or the original accepted a loss | A [recovery](../cluster/recover.md) starts a branch. | `TestARehearsedRecoveryCosts…` |
 | An operator vouched for the nodes while the clone ran | `node vouch` is refused while a node has proof of a fork. | `TestAUsedCloneAtTheSameAddress…` |
 
 **Which cards count.** I first counted every interface. A container gets new ones at each start, so every power cut would have been a move of the whole cluster. The simulation, with new cards at every reboot, then failed to mend in 7 of 200 seeds, with no wrong answer.
@@ -81,7 +81,7 @@ And I read a node's own record as a start that it had witnessed, so after a seco
 
 ## Clones of running machines
 
-[A review](../review-of-changed-tests.md#bug-93) found two ways that were open by choice. In the first, the machines are cloned with their memory. No clone takes a new start, so none is in doubt, and none ever asked.
+[A review](../checks/review-of-changed-tests.md#bug-93) found two ways that were open by choice. In the first, the machines are cloned with their memory. No clone takes a new start, so none is in doubt, and none ever asked.
 That was worse than this file had said: such a clone gave its catalog even to originals that had written since, and so emptied their space.
 
 I guessed that the clone loses its majority on its way from the rehearsal. So a replica that had lost its majority, or whose process was new, asked the other voters before it heeded them. [A new connection](#trust-is-tied-to-connections) has since replaced that guess.

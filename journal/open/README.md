@@ -6,25 +6,25 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 |--:|---|---|
 | 2920 | Hang | [Fixed](../bugs/2920-new-processes-outlast-an-urgent-jobs-delay.md) in 0.6 |
 | 2890 | Other | [Fixed](release-0.6.md#the-documented-programs-of-05) in 0.6, but for the message in Python's `jobs` |
-| 2810, 2811 | Loss, Wrong answer | [Fixed](../breaking-backups-and-rates.md) in 0.6 |
-| 2790 to 2793 | Other | [Fixed](../record-of-the-speed-work.md#what-the-runs-found) in 0.6 |
-| 2720 to 2723 | Loss, Wrong answer, Other | [Fixed](../breaking-the-speed-work.md) in 0.6 |
-| 2640 | Hang | [Fixed](../sorted-runs.md#an-index-that-was-built-for-ever-2640) in 0.6 |
-| 2700 | Hang | [Fixed](../rates.md#a-pause-that-did-not-end-2700) in 0.6 |
-| 2480 | Other | [Fixed](../record-of-saves-and-copies.md#what-the-runs-found) in 0.6 |
+| 2810, 2811 | Loss, Wrong answer | [Fixed](../checks/breaking-backups-and-rates.md) in 0.6 |
+| 2790 to 2793 | Other | [Fixed](../checks/record-of-the-speed-work.md#what-the-runs-found) in 0.6 |
+| 2720 to 2723 | Loss, Wrong answer, Other | [Fixed](../checks/breaking-the-speed-work.md) in 0.6 |
+| 2640 | Hang | [Fixed](../storage/sorted-runs.md#an-index-that-was-built-for-ever-2640) in 0.6 |
+| 2700 | Hang | [Fixed](../jobs/rates.md#a-pause-that-did-not-end-2700) in 0.6 |
+| 2480 | Other | [Fixed](../checks/record-of-saves-and-copies.md#what-the-runs-found) in 0.6 |
 | 2460 | Loss | [Open](2460-results-in-a-buffer.md); no fix is known |
 | 2461 | Wrong answer | [Open](2461-torn-write-in-place.md); only refusing writes in place would fix it |
 | 2462 | Loss | [Fixed](../bugs/2462-undone-take-drops-a-save.md) in 0.6 |
-| 2500 | Loss | [Fixed](../nothing-runs-twice.md#a-module-that-a-library-imports) in 0.6, by a refusal |
-| 2501 to 2506 | Loss, Wrong answer, Other | [Fixed](../nothing-runs-twice.md#a-second-look) in 0.6 |
-| 2450 to 2459 | Loss, Wrong answer, Hang | [Fixed](../breaking-saves.md) in 0.6 |
+| 2500 | Loss | [Fixed](../python/nothing-runs-twice.md#a-module-that-a-library-imports) in 0.6, by a refusal |
+| 2501 to 2506 | Loss, Wrong answer, Other | [Fixed](../python/nothing-runs-twice.md#a-second-look) in 0.6 |
+| 2450 to 2459 | Loss, Wrong answer, Hang | [Fixed](../checks/breaking-saves.md) in 0.6 |
 | 2390 | Other | [Fixed](../bugs/2390-dead-keeper.md) in 0.6 |
 | 2320 | Loss | [Fixed](../bugs/2320-child-repeats-an-unseen-write.md) in 0.6 |
 | 2363 | Loss | [Fixed](../bugs/2363-delayed-cancel.md) in 0.6 |
 | 2362 | Wrong answer | [Fixed](../bugs/2362-large-loads-share-a-few-rows.md) in 0.6 |
-| 1830 | Hang | [Fixed](../a-full-server.md) in 0.6, but for 2470 |
-| 2470 | Hang | [Open](../a-full-server.md#the-lag-that-was-not-kept); a patch exists, and has a price |
-| 2620, 2621 | Hang | [Fixed](../oldest-first.md#the-breaches) in 0.6 |
+| 1830 | Hang | [Fixed](../storage/a-full-server.md) in 0.6, but for 2470 |
+| 2470 | Hang | [Open](../storage/a-full-server.md#the-lag-that-was-not-kept); a patch exists, and has a price |
+| 2620, 2621 | Hang | [Fixed](../requests/oldest-first.md#the-breaches) in 0.6 |
 | 2342 | Hang | [Open](2342-wrong-after-outlasts-its-worker.md) |
 | 2343 | Hang | [Open](2343-nested-errors-take-ever-longer.md) |
 | 2344 | Other | [Open](2344-tight-process-limit-dumps-stacks.md) |
@@ -464,7 +464,7 @@ The changelog has each upgrade step.
 | 945 | Workers of futures must be upgraded with their programs, and calls refuse more of what they cannot copy. |
 | 1178 | A backup's pause may last one round trip, if that is over half a second. |
 | 941, 1156 | The manual says less than it did: any background process that keeps the output open fails its job, and `1.234` beside `7` is a fraction. |
-| 926 | A request that could miss a script's held result [waits up to 4 s](../announced-results.md) for it. While a node is down, a script's slot waits a second after each job. |
+| 926 | A request that could miss a script's held result [waits up to 4 s](../workers/announced-results.md) for it. While a node is down, a script's slot waits a second after each job. |
 | 1211 | Python's `jobs` ends at its limit without an error if only its program's own jobs are left after 10 s. |
 | 460 | `export` refuses a text that could run as a formula behind a separator. |
 | 457 | A worker or `wait` that cannot tell whether there was a job exits with 6. |
@@ -489,12 +489,12 @@ The changelog has each upgrade step.
 |---|---|---|
 | The fault check with default settings, on eight cores | Before and after 1610 to 1612 | **Failed** its bound of 5 s, after 476 and 492 s. It has not run since 1613. |
 | The same for 30 minutes with `--max-stall 60s`, only to cover the other promises; seed 2069715757, no Python | 17300428 | No violation in 4.6 million requests and 196 faults. **Twelve stalls passed 5 s,** and the longest took 7.9 s. Nine were moves, two `top`s and one a scan. |
-| [The second checker's whole plan](../record-of-release-05.md) | 17300428 | **Failed,** with no loss or wrong answer. Five requests took up to 5.3 s. Its three mistakes of its own, 1670 to 1672, have [since been mended](../record-of-saves-and-copies.md#the-checkers-own-mistakes). |
+| [The second checker's whole plan](../checks/record-of-release-05.md) | 17300428 | **Failed,** with no loss or wrong answer. Five requests took up to 5.3 s. Its three mistakes of its own, 1670 to 1672, have [since been mended](../checks/record-of-saves-and-copies.md#the-checkers-own-mistakes). |
 | The simulation | About 635fd88c and 17300428 | All 600 seeds from 8100001 passed, and all 2,000 from 8200001. |
 | Planted bugs | About 635fd88c | 272 of 277 were caught. The other five were planted anew, and then caught. |
 | The cases of earlier bugs and of sections F and H, with the long ones | About 635fd88c | **Nine of 366 failed.** Five show 88, 89 and 1009, one became 1660, and one is the unedited `work_ends_wrongly`. `update_reads_whole_bag_on_the_loop` and `reconnecting_holders_swamp_the_leader` each passed one later run on quieter cores. |
 | Those of sections A to E and G | 56ff48b2 | 170 of 171 passed. **941's failed.** |
-| [A million slots](../cost-of-release-05.md), with preemption and a killed server | f12d6fe5 | Each job counted once, in all three runs. So it did in one at cbe29c9f, which lost 0.54% of the paid time. |
+| [A million slots](../speed/cost-of-release-05.md), with preemption and a killed server | f12d6fe5 | Each job counted once, in all three runs. So it did in one at cbe29c9f, which lost 0.54% of the paid time. |
 | Upgrades of a running 0.4 under load, with its libraries | db703777 to 014a05da | Seven were exact. In an eighth, the tester's check of a watch hung, probably by its own race. |
 | `TestARollingUpgrade` | 3954cb38 | **Failed once,** and its output was lost. About 45 later runs passed, and no cause is known. |
 | The demo in a fresh clone, and campaigns from a wheel and a git URL | cb273101 | Passed |
@@ -532,7 +532,7 @@ All of these ran beside other work. Unless a row names its cores, there were abo
 - The tests of 1011, 1017, 1109, 1163, 1191, 1230, 1231, 1250 and 1263 were not seen to fail either, nor some of those of 93, 242, 926, 1015, 1020, 1196, 1197 and 1237.
 - One table of what every kind of request is charged.
 - Timing open probes, counts, moves, loads into wide bags, column loads and large caps.
-- The parts of Pebble that [the reading](../reading-raft-and-pebble.md) left out.
+- The parts of Pebble that [the reading](../checks/reading-raft-and-pebble.md) left out.
 
 ## Leads without a case
 

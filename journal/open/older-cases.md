@@ -87,12 +87,12 @@ In the second, an add was passed over while its match was stored 15 times. So on
 
 | Case | Rule | As strict |
 |---|---|---|
-| `other_pipe_ends_wait_for_paused_load`, `wait_ends_during_unnamed_pipe_load`, `abandon_ends_wait_for_a_running_load` | [A lone slot stores first](../order-of-results.md) | The same with `--ahead`, which pass. The second first missed its limit once more. The third's failure may have been starvation alone. |
+| `other_pipe_ends_wait_for_paused_load`, `wait_ends_during_unnamed_pipe_load`, `abandon_ends_wait_for_a_running_load` | [A lone slot stores first](../workers/order-of-results.md) | The same with `--ahead`, which pass. The second first missed its limit once more. The third's failure may have been starvation alone. |
 | `lone_worker_parks_the_campaign` | The same | With `--ahead` it twice missed its 220 s. A run that showed its progress and had a longer limit took 91 s, and parked nothing. |
 | `other_cluster_ends_workers` | The same | With `--ahead`, Python's worker once ended with `Unauthorized`. A client that has never connected is meant to, and the case gave it 2 s. It now waits for the first results, and passes. |
 | `background_process_parks_a_finished_job` | The worker asks | The same with `--background kill`, which passes, and `TestABackgroundProcessThatKeepsTheOutputOpen` |
 | `late_worker_of_a_finished_target_fails` | A narrow pattern needs `--allow-empty` | `TestWait/part`. The case passes with the flag. |
-| `balancer_delivers_takes_after_hang_up` and `other_tokens_evict_a_put_back`, which missed time limits too | [An HTTP take needs an ID](../http-takes.md) | `TestHTTPRequestsOfANodeThatHasGoneLoseNothing`, `TestARepeatRecoversATupleBehindASilentBalancer`, `TestHangUpsThatRaceWithOutsLoseNoTuple` |
+| `balancer_delivers_takes_after_hang_up` and `other_tokens_evict_a_put_back`, which missed time limits too | [An HTTP take needs an ID](../requests/http-takes.md) | `TestHTTPRequestsOfANodeThatHasGoneLoseNothing`, `TestARepeatRecoversATupleBehindASilentBalancer`, `TestHangUpsThatRaceWithOutsLoseNoTuple` |
 | `planned_stop_loses_http_takes`, `kill_loses_tuples_written_later`, `balancer_feeds_dead_callers` and `hang_up_after_extra_bytes_loses_tuple`, which pass vacuously | The same | The same |
 | `follow_above_1000_starts_no_worker`, `follow_as_a_slurm_job_starts_no_worker` | `shardline follow` replaces `follow.sh` | `TestSlurm/follow-grows-and-shrinks`. It submits no array and reads no file beside itself, which were the two causes. |
 

@@ -6,18 +6,18 @@ This began at 2ac66ff3, which is release 0.5. [The state of every bug](README.md
 
 | Rule | Bugs | Design |
 |---|---|---|
-| What a function can reach is equal or refused | 1520, 1524, 1580, 1584, 1588, 1589, 1648, 1649, 1685, 1700, 1807, 1808, 2000; 531 is narrowed | [import-and-compare](../import-and-compare.md). Since 2320, [nothing runs twice](../nothing-runs-twice.md). |
-| Only a lone slot stores first | 926, 1452, 1820, 1850 | [order-of-results](../order-of-results.md) |
-| A stage's beginning is a lasting mark | 457, 1192, 1564, 1595, 1596, 1811 | [marks-of-stages](../marks-of-stages.md) |
-| Only a sound process blames a job | 1802, 1803, 1805 | [sound-processes](../sound-processes.md) |
-| A run that has lost its claim is stopped | 1822, 1853 | [stopping-lost-runs](../stopping-lost-runs.md) |
-| Settings compare and set a version | 1572, 1594, 1801, 2120 | [versions-of-settings](../versions-of-settings.md) |
-| Ask where it is ambiguous | 928, 941, 1161, 1191, 1631, 1800, 1806, 1809, 1810; 93 is narrowed | [members](../members-are-never-taken.md), [HTTP takes](../http-takes.md), [restored disks](../asking-about-a-restored-disk.md), [loads](../overlapping-loads.md) |
-| Children share their machine | 1813, 1821, 1823 | [sharing-a-machine](../sharing-a-machine.md) |
-| Moves run on all shards at once | 1832 | [steps-of-moves](../steps-of-moves.md) |
-| The node makes the one estimate of the time left | 1851, 1852, 1854 to 1856 | [time-left](../time-left.md) |
+| What a function can reach is equal or refused | 1520, 1524, 1580, 1584, 1588, 1589, 1648, 1649, 1685, 1700, 1807, 1808, 2000; 531 is narrowed | [import-and-compare](../python/import-and-compare.md). Since 2320, [nothing runs twice](../python/nothing-runs-twice.md). |
+| Only a lone slot stores first | 926, 1452, 1820, 1850 | [order-of-results](../workers/order-of-results.md) |
+| A stage's beginning is a lasting mark | 457, 1192, 1564, 1595, 1596, 1811 | [marks-of-stages](../jobs/marks-of-stages.md) |
+| Only a sound process blames a job | 1802, 1803, 1805 | [sound-processes](../workers/sound-processes.md) |
+| A run that has lost its claim is stopped | 1822, 1853 | [stopping-lost-runs](../workers/stopping-lost-runs.md) |
+| Settings compare and set a version | 1572, 1594, 1801, 2120 | [versions-of-settings](../requests/versions-of-settings.md) |
+| Ask where it is ambiguous | 928, 941, 1161, 1191, 1631, 1800, 1806, 1809, 1810; 93 is narrowed | [members](../jobs/members-are-never-taken.md), [HTTP takes](../requests/http-takes.md), [restored disks](../cluster/asking-about-a-restored-disk.md), [loads](../files/overlapping-loads.md) |
+| Children share their machine | 1813, 1821, 1823 | [sharing-a-machine](../workers/sharing-a-machine.md) |
+| Moves run on all shards at once | 1832 | [steps-of-moves](../requests/steps-of-moves.md) |
+| The node makes the one estimate of the time left | 1851, 1852, 1854 to 1856 | [time-left](../operations/time-left.md) |
 
-1804, 1812, 1824, 1833, 2150 and 2210 were fixed one by one. [1830](../a-full-server.md) is fixed where replicas can move, and the rest of it is 2470. 1840 went with [the sorted runs](../sorted-runs.md). 1831, a stall, is open and has no case in this repository yet.
+1804, 1812, 1824, 1833, 2150 and 2210 were fixed one by one. [1830](../storage/a-full-server.md) is fixed where replicas can move, and the rest of it is 2470. 1840 went with [the sorted runs](../storage/sorted-runs.md). 1831, a stall, is open and has no case in this repository yet.
 
 ## What the testers found
 
@@ -25,7 +25,7 @@ Testers who wrote none of the code then tried each rule on real processes.
 
 | Bug | Kind | State |
 |--:|---|---|
-| 2320 | Loss | Fixed. [A child runs none of the program's statements.](../nothing-runs-twice.md) |
+| 2320 | Loss | Fixed. [A child runs none of the program's statements.](../python/nothing-runs-twice.md) |
 | 2363 | Loss | Fixed. An HTTP `cancel` needs an ID. |
 | 2362 | Wrong answer | Fixed. A load remembers every row. |
 | 2342, 2343, 2344 | Hang, Hang, Other | Open. The first two come from rules of this release: links of `after` cannot be removed, and a retry waits for another worker. |
@@ -39,11 +39,11 @@ Two leads come from reading, and have no case. With a parked job upstream and an
 
 | Check | Outcome |
 |---|---|
-| [Records of requests under faults](../record-of-the-rules.md) | No loss or wrong answer. The second checker passed three runs. **The default fault check broke its bound of 5 s** after 441 s, and so did the first of two runs of the short form. |
+| [Records of requests under faults](../checks/record-of-the-rules.md) | No loss or wrong answer. The second checker passed three runs. **The default fault check broke its bound of 5 s** after 441 s, and so did the first of two runs of the short form. |
 | The cases of sections A and B | All 22 pass, one of them vacuously. |
 | The cases of earlier bugs | **At most a third of some 540 were run,** by those whose changes they bear on. Those that failed are outdated by a rule, and listed below. |
-| Changed tests | [The simulation's](../checks-of-changed-simulations.md), the fault check's, Go's and Python's were each read by someone else. The testers' own mends of Go's, Python's and the simulation's tests were not. |
-| [The whole bill](../whole-bill.md), beside 0.5 | A million slots counted every job once in the four audits that finished. **Their end may have become longer:** 49 s and over 64 s, against 38 and 43 s, with no known cause. The simulations gave no figure, and no run of the bundles ended. |
+| Changed tests | [The simulation's](../checks/checks-of-changed-simulations.md), the fault check's, Go's and Python's were each read by someone else. The testers' own mends of Go's, Python's and the simulation's tests were not. |
+| [The whole bill](../speed/whole-bill.md), beside 0.5 | A million slots counted every job once in the four audits that finished. **Their end may have become longer:** 49 s and over 64 s, against 38 and 43 s, with no known cause. The simulations gave no figure, and no run of the bundles ended. |
 | Planted bugs | Those that were planted anew were mostly only checked to apply. |
 
 Some tests are weaker than before. Those of one slot without `ahead` no longer cover working ahead, `test_copies_agree.py` does not pin which ways refuse, and the race of a requeue with a wait no longer runs on real nodes.
@@ -52,39 +52,39 @@ Some tests are weaker than before. Those of one slot without `ahead` no longer c
 
 | Work | What is missing |
 |---|---|
-| The splits of the [gateway](../rooms-of-the-gateway.md), [leader](../rooms-of-the-leader.md) and [machine](../rooms-of-the-machine.md) | The machine's kernel has 5,227 lines and 234 methods, and the leader's `match` 159 methods. Most comments in shorthand remain. 6fa265a4 only moves files, and does not build. |
-| [Saved progress](../where-saves-live.md), [its pace](../pace-of-saves.md) and [restart files](../restart-files.md) | [A tester](../breaking-saves.md) found 13 bugs, of which 2460 and 2461 stay. The real workers of `bench fleet` do not save. One worker once did not exit within 30 s of its stop, for no known cause. |
-| [Second copies](../second-copies.md) | A vanished machine delays the end by 16 to 19 s, and not by one lease, unless its jobs save often. The results that once came 25 s late are untraced. |
-| [The reported bill](../showing-the-bill.md) | It is not always within one point. The manual's picture of the dashboard lacks it. |
-| [One policy](../one-policy.md) | It saved no lines. Moves that run at once can each use the same room of a quota. |
-| [Budgets of round trips](../budgets-of-round-trips.md) and [fewer hand-overs](../hand-overs.md) | Caps and moves without a cursor take 16 and 17 trips. [Admitting once lost.](../admitting-once.md) One call for each node, and the oldest request first, are untried. The bound on pending updates seems to rely on the window's size. |
-| [A full server](../a-full-server.md) | A full minority does not lag, which is 2470. |
-| [Five voters](../five-voters.md) | The default is still three, and the sizes have not been compared on the fleet. |
-| [Buckets](../buckets.md) | Backups and exports to CSV reach 67% of the local rate. No real cloud was tried. |
+| The splits of the [gateway](../project/rooms-of-the-gateway.md), [leader](../project/rooms-of-the-leader.md) and [machine](../project/rooms-of-the-machine.md) | The machine's kernel has 5,227 lines and 234 methods, and the leader's `match` 159 methods. Most comments in shorthand remain. 6fa265a4 only moves files, and does not build. |
+| [Saved progress](../jobs/where-saves-live.md), [its pace](../workers/pace-of-saves.md) and [restart files](../workers/restart-files.md) | [A tester](../checks/breaking-saves.md) found 13 bugs, of which 2460 and 2461 stay. The real workers of `bench fleet` do not save. One worker once did not exit within 30 s of its stop, for no known cause. |
+| [Second copies](../jobs/second-copies.md) | A vanished machine delays the end by 16 to 19 s, and not by one lease, unless its jobs save often. The results that once came 25 s late are untraced. |
+| [The reported bill](../operations/showing-the-bill.md) | It is not always within one point. The manual's picture of the dashboard lacks it. |
+| [One policy](../requests/one-policy.md) | It saved no lines. Moves that run at once can each use the same room of a quota. |
+| [Budgets of round trips](../requests/budgets-of-round-trips.md) and [fewer hand-overs](../cluster/hand-overs.md) | Caps and moves without a cursor take 16 and 17 trips. [Admitting once lost.](../requests/admitting-once.md) One call for each node, and the oldest request first, are untried. The bound on pending updates seems to rely on the window's size. |
+| [A full server](../storage/a-full-server.md) | A full minority does not lag, which is 2470. |
+| [Five voters](../cluster/five-voters.md) | The default is still three, and the sizes have not been compared on the fleet. |
+| [Buckets](../files/buckets.md) | Backups and exports to CSV reach 67% of the local rate. No real cloud was tried. |
 
-[The whole bill](../whole-bill.md#on-32-cores) has the state of each target. [Someone else read](../second-reading-of-0.6.md) the changed tests, and [checked a record of requests](../record-of-saves-and-copies.md). While these were built, the fault check often broke its bound of 5 s on starved cores, mostly with a `wait`, and so did the commit before the splits. Each design's file has its runs. **The default fault check broke it on eight idle cores too,** after 98 s, in the new fault `vary-replicas`.
+[The whole bill](../speed/whole-bill.md#on-32-cores) has the state of each target. [Someone else read](../checks/second-reading-of-0.6.md) the changed tests, and [checked a record of requests](../checks/record-of-saves-and-copies.md). While these were built, the fault check often broke its bound of 5 s on starved cores, mostly with a `wait`, and so did the commit before the splits. Each design's file has its runs. **The default fault check broke it on eight idle cores too,** after 98 s, in the new fault `vary-replicas`.
 
 ## Speed, operators and chemists
 
-[Where the time goes](../where-the-time-goes.md) has the main job at full size, and what breaks first. The host took up to 60% of the processors during most of this work, so many figures are single, noisy runs.
+[Where the time goes](../speed/where-the-time-goes.md) has the main job at full size, and what breaks first. The host took up to 60% of the processors during most of this work, so many figures are single, noisy runs.
 
 | Work | What is missing |
 |---|---|
-| [Rounds](../rounds.md) and renewed stocks | [Every mark of speed that was timed is missed.](../targets-of-speed.md) A job costs 32 µs against 18. Two rows fell below 0.5, for no known cause: 6,000 workers, and `load`. The beat that was deleted once saved 45% for many workers of one slot. Rounds have no model and no planted bug. An unannounced death now loses 0.35 s more a slot. |
-| [A fleet's two ends](../two-ends.md) | Handshakes are no cheaper. With a server killed, collectors lag up to 12 s. Early parts for results showed no gain, and are a patch. Waits that share a verdict have no model. |
-| The home shard | **A bag of under a million jobs stays on one shard, with all its saves, and a larger one leaves its first million there.** That is what breaks first. [Dealing the jobs out](../dealing-jobs.patch) is not applied, since scans, counts, moves and cancels could miss or double a job on its way. |
-| [Cheaper saves](../storing-saves-once.md) and [leaving early](../leaving-early.md) | At full size the simulations lose 8.2%. **No run of the bundles has ended:** the last had one job left and 840,000 idle slots that did not leave, and neither is traced. A small save costs 180 µs. A wave of 12 GB resumed 60% of its jobs. Sick workers do not leave. A worker that leaves early exits with 3, and Python's raises `Unfinished`. |
-| [Sorted runs](../sorted-runs.md) | Wide bags miss all three marks, small requests' p99 rose beside searches, and 100 million tuples gave no figure. Moves take no list of values, and were not timed again. |
-| [The bound of 5 s](../oldest-first.md) | **No unchanged long fault check has passed.** Serving the oldest request first lost. One call for each node and a table of costs are untried. HTTP requests, which lose their progress between tries, caused most stalls. Overload keeps 26 to 73% in two forms. |
-| [Slurm, Kubernetes and `follow`](../unattended.md), and [rotating tokens](../rotating-tokens.md) | After a whole stop, three servers still wait for a fourth (88). Rotation has no model, and is not in the simulation. |
-| [Continuous backup](../continuous-backup.md) | A restore does not run on all nodes at once. Its cost to a campaign is not shown. Its model came after the code, it has no planted bugs, and it is not in the simulation. Clones of running machines could give a wrong restore, as they can harm the cluster itself (93). |
-| [Tags](../tags.md), ["later" and rates](../rates.md), SD files and [a cap's warning](../best-n.md#the-best-discarded-value) | Single jobs reach only 44 to 77% of a rate of 1,000 a second. The simulation misses one planted bug of rates. |
+| [Rounds](../speed/rounds.md) and renewed stocks | [Every mark of speed that was timed is missed.](../speed/targets-of-speed.md) A job costs 32 µs against 18. Two rows fell below 0.5, for no known cause: 6,000 workers, and `load`. The beat that was deleted once saved 45% for many workers of one slot. Rounds have no model and no planted bug. An unannounced death now loses 0.35 s more a slot. |
+| [A fleet's two ends](../speed/two-ends.md) | Handshakes are no cheaper. With a server killed, collectors lag up to 12 s. Early parts for results showed no gain, and are a patch. Waits that share a verdict have no model. |
+| The home shard | **A bag of under a million jobs stays on one shard, with all its saves, and a larger one leaves its first million there.** That is what breaks first. [Dealing the jobs out](../wide/dealing-jobs.patch) is not applied, since scans, counts, moves and cancels could miss or double a job on its way. |
+| [Cheaper saves](../jobs/storing-saves-once.md) and [leaving early](../workers/leaving-early.md) | At full size the simulations lose 8.2%. **No run of the bundles has ended:** the last had one job left and 840,000 idle slots that did not leave, and neither is traced. A small save costs 180 µs. A wave of 12 GB resumed 60% of its jobs. Sick workers do not leave. A worker that leaves early exits with 3, and Python's raises `Unfinished`. |
+| [Sorted runs](../storage/sorted-runs.md) | Wide bags miss all three marks, small requests' p99 rose beside searches, and 100 million tuples gave no figure. Moves take no list of values, and were not timed again. |
+| [The bound of 5 s](../requests/oldest-first.md) | **No unchanged long fault check has passed.** Serving the oldest request first lost. One call for each node and a table of costs are untried. HTTP requests, which lose their progress between tries, caused most stalls. Overload keeps 26 to 73% in two forms. |
+| [Slurm, Kubernetes and `follow`](../operations/unattended.md), and [rotating tokens](../operations/rotating-tokens.md) | After a whole stop, three servers still wait for a fourth (88). Rotation has no model, and is not in the simulation. |
+| [Continuous backup](../files/continuous-backup.md) | A restore does not run on all nodes at once. Its cost to a campaign is not shown. Its model came after the code, it has no planted bugs, and it is not in the simulation. Clones of running machines could give a wrong restore, as they can harm the cluster itself (93). |
+| [Tags](../jobs/tags.md), ["later" and rates](../jobs/rates.md), SD files and [a cap's warning](../requests/best-n.md#the-best-discarded-value) | Single jobs reach only 44 to 77% of a rate of 1,000 a second. The simulation misses one planted bug of rates. |
 
-`TestShortForm` broke its bound three times with a first `top` of a deep bag. [That has been mended.](../sorted-runs.md#a-first-search-that-waited-for-a-whole-build)
+`TestShortForm` broke its bound three times with a first `top` of a deep bag. [That has been mended.](../storage/sorted-runs.md#a-first-search-that-waited-for-a-whole-build)
 
-Testers who wrote none of it tried [the speed work](../breaking-the-speed-work.md) and [backups and rates](../breaking-backups-and-rates.md), and another [checked a record of requests](../record-of-the-speed-work.md). 364 of the 537 [older cases](older-cases.md) have run.
+Testers who wrote none of it tried [the speed work](../checks/breaking-the-speed-work.md) and [backups and rates](../checks/breaking-backups-and-rates.md), and another [checked a record of requests](../checks/record-of-the-speed-work.md). 364 of the 537 [older cases](older-cases.md) have run.
 
-[Someone else read](../third-reading-of-0.6.md) the changed tests up to bb12280a, but not those of queued handshakes, of `test_connecting.py` and `batchSlips`, the second checker's loosened `recalled`, or the reader's own. **The fleet's audit is weaker since 2520,** as is the promise that it follows. It excuses any stale start by a run that stores no save. It should also fail if that run's result counted and the newer save was not a second copy's.
+[Someone else read](../checks/third-reading-of-0.6.md) the changed tests up to bb12280a, but not those of queued handshakes, of `test_connecting.py` and `batchSlips`, the second checker's loosened `recalled`, or the reader's own. **The fleet's audit is weaker since 2520,** as is the promise that it follows. It excuses any stale start by a run that stores no save. It should also fail if that run's result counted and the newer save was not a second copy's.
 
 ## Not begun
 
@@ -124,7 +124,7 @@ All ran on a machine with about two runnable threads for each core.
 
 | Check | Outcome |
 |---|---|
-| `TestShortForm` | It broke `live` in two of three runs beside busy loops, both before and after the new moves, and in none of five on eight cores without them. [The runs](../steps-of-moves.md#the-short-form) point to admission and changes of members. |
+| `TestShortForm` | It broke `live` in two of three runs beside busy loops, both before and after the new moves, and in none of five on eight cores without them. [The runs](../requests/steps-of-moves.md#the-short-form) point to admission and changes of members. |
 | `TestARollingUpgrade`'s one failure at 3954cb38 | No cause was found. 34 upgrades from 0.5 passed. The upgrade that failed, from 0.3 or 0.4, no longer exists. |
 | `TestLoneSlotsOfBothReleasesFindTheirResultsDuringAnUpgrade` | A worker of 0.5 once panicked, which is bug 2280. |
 | The second checker's `ferry` | It hung once, and then broke `live` twice, for 11 s. Its new helper finished jobs through a client that was pinned to a killed node. |

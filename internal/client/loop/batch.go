@@ -23,7 +23,7 @@ import (
 
 // A loop with batches calls its handler for many jobs at once. Each job still has its own claim, results and ending, since the
 // jobs may come from several shards. A batch that fails is run again in halves, so only a job that fails alone is charged.
-// batch_pool.go gathers the jobs. See journal/batches-of-jobs.md.
+// batch_pool.go gathers the jobs. See journal/workers/batches-of-jobs.md.
 
 // DefaultBatchWait is how long a job waits for others unless the user says otherwise.
 const DefaultBatchWait = time.Second

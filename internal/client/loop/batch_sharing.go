@@ -8,7 +8,7 @@ import (
 )
 
 // In a worker of several spaces, a batch takes the turn that one job otherwise would (sharing.go), and has jobs of one space only.
-// It gets its slot with its first job, and waits for others only while no other space could use that slot. See journal/fair-shares.md.
+// It gets its slot with its first job, and waits for others only while no other space could use that slot. See journal/workers/fair-shares.md.
 
 func (l *loop) serveSharedBatches() {
 	turn := l.portion.NewTurn()

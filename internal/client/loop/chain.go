@@ -11,7 +11,7 @@ import (
 )
 
 // A process may have a million slots, and the runtime makes their stacks under one lock and scans each frame in every collection.
-// So serve calls the handler itself, and all other steps return first. See journal/many-slots-in-one-process.md.
+// So serve calls the handler itself, and all other steps return first. See journal/speed/many-slots-in-one-process.md.
 
 // chain is the jobs that a slot runs one after another, from one wait for a job to the next.
 type chain struct {

@@ -12,7 +12,7 @@ import (
 
 // A run that has lost its claim can store nothing, so it is stopped as a time limit would stop it: its handler's context ends.
 // The session says when that is; see session/losses.go. A batch is stopped once it has lost all its claims.
-// The loop still releases the claim, and the refusal says what became of it. See journal/stopping-lost-runs.md.
+// The loop still releases the claim, and the refusal says what became of it. See journal/workers/stopping-lost-runs.md.
 
 // lostError is the cause of such a context's end, and replaces the error with which its handler returns.
 type lostError struct{ error }

@@ -1,5 +1,5 @@
 // Package losses decides how a worker runs a job that was lost with earlier workers. It makes no requests
-// and reads no clock. "A job that kills its worker" in docs/internals/worker-loop.md has the rules, and journal/lost-machines.md the reasons.
+// and reads no clock. "A job that kills its worker" in docs/internals/worker-loop.md has the rules, and journal/workers/lost-machines.md the reasons.
 //
 // Nearly every loss is a preempted machine, so the first few change nothing. A job that keeps being lost is
 // spread out from others like it, so that a killer's losses go on rising while its first neighbours' do not.

@@ -89,7 +89,7 @@ func TestPreemptionIdlesNoMachineAndOnlyKillersAreParked(t *testing.T) {
 	}
 }
 
-// BenchmarkRules prints the table of journal/lost-machines.md.
+// BenchmarkRules prints the table of journal/workers/lost-machines.md.
 func BenchmarkRules(b *testing.B) {
 	for _, s := range scenes {
 		for name, rule := range map[string]fleet{"alone at 2": {suspect: 2}, "alone at 5": {suspect: 5}, "alone at 8": {suspect: 8}, "as built": {suspect: Suspect, spreads: true}} {

@@ -1,7 +1,7 @@
 // Package order decides whether a worker of one slot is its campaign's only one, and so must store each result before its
 // next job. It has no clock, goroutine or socket, so the simulation drives the very code that the libraries do.
 //
-// The slot asks the cluster who else holds its pattern's jobs. Any doubt keeps the order. See journal/order-of-results.md.
+// The slot asks the cluster who else holds its pattern's jobs. Any doubt keeps the order. See journal/workers/order-of-results.md.
 package order
 
 import (

@@ -7,7 +7,7 @@ import (
 
 // Nobody knows how long a machine will live, but it has been paid for since its worker started. A worker that leaves
 // only a fixed share of that time unsaved loses at most that share of its bill, whether machines last for minutes or for days.
-// See journal/pace-of-saves.md.
+// See journal/workers/pace-of-saves.md.
 
 const (
 	// A worker's period is its age divided by periodsInAge, within these bounds.

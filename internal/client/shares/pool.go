@@ -2,7 +2,7 @@
 //
 // A space gets a slot before it asks for a job, so no job waits behind another space's. If no job comes at once, the slot
 // is lent, and the request stays open. Its job then gets one of the next free slots, or goes back if none is likely soon.
-// See journal/fair-shares.md.
+// See journal/workers/fair-shares.md.
 package shares
 
 import (

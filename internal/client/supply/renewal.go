@@ -8,7 +8,7 @@ import (
 
 // A loop of several slots whose jobs are long asks its node to renew the stock. A renewed job counts as if it had come with
 // that reply, and the node promises to recall it when it is wanted elsewhere. So the loop need not hand it back
-// within a second, and can make its requests last longer. See models/recall.pml and journal/renewed-stock.md.
+// within a second, and can make its requests last longer. See models/recall.pml and journal/workers/renewed-stock.md.
 
 // renewal is what a planner knows of that promise.
 type renewal struct {

@@ -16,7 +16,7 @@ func renewing(slots int, length, roundTrip time.Duration) *machine {
 	return m
 }
 
-// The test prints a table of journal/renewed-stock.md.
+// The test prints a table of journal/workers/renewed-stock.md.
 func TestARenewedMachineIsBusyAndReturnsFewJobs(t *testing.T) {
 	for _, c := range []struct {
 		slots             int

@@ -13,7 +13,7 @@ const ms = time.Millisecond
 
 func (t totals) jobsPerRequest() float64 { return float64(t.jobs) / float64(t.requests) }
 
-// The test prints the table of journal/many-slots.md.
+// The test prints the table of journal/workers/many-slots.md.
 func TestAMachineIsBusyAndBatches(t *testing.T) {
 	for _, c := range []struct {
 		slots             int

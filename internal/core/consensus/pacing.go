@@ -12,7 +12,7 @@ import (
 // A lost zone or a few new servers have a large part of all replicas copied, by nodes that may have no time to spare. So a busy
 // node spaces the chunks of such copies by a multiple of what they cost. That cost is the time until a chunk
 // is acknowledged, and one sync of the log, so it grows with the wait for processors, network and disk alike.
-// A snapshot for a voter may bring a majority, and is not paced. See journal/zones.md and journal/joins.md.
+// A snapshot for a voter may bring a majority, and is not paced. See journal/cluster/zones.md and journal/cluster/joins.md.
 
 const (
 	// Chunks are moveGap times their cost apart. Beyond mostCost, a chunk has only travelled far or stood in the queue of an

@@ -12,7 +12,7 @@ import (
 // A bag's key holds a whole first field, and Pebble keeps the first and last keys of every table in memory.
 // So a long key is stored as its stem and a short label, and goes whole into the value. The keys with one stem
 // are a family. Their labels (labels.go) sort as they do, so a key is found by bisection, and a view shows only
-// whole keys. See journal/long-keys.md.
+// whole keys. See journal/storage/long-keys.md.
 //
 // Releases before 0.3 stored long keys as they are. A family that has such a key stays so until it is empty.
 

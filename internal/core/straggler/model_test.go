@@ -14,7 +14,7 @@ import (
 )
 
 // This is a model of whole campaigns, in which the package's own rules choose the copies. It has one shard and one gateway,
-// and requests take no time. `go test -run Model -v -full` prints the figures of journal/second-copies.md.
+// and requests take no time. `go test -run Model -v -full` prints the figures of journal/jobs/second-copies.md.
 
 var full = flag.Bool("full", false, "run the model at full size, with each rule left out in turn")
 

@@ -14,11 +14,11 @@ const Variable = "SHARDLINE_TEST_SMALL_THRESHOLDS"
 // Small reports whether this process uses the small thresholds.
 // Those let small tests reach the code for large data. They are off because they split work that is quicker
 // done at once, by a cost that was not measured. Turn them on only in tests. See
-// journal/checking-the-fast-paths.md.
+// journal/checks/checking-the-fast-paths.md.
 var Small = os.Getenv(Variable) != ""
 
 // RestlessSpans makes bags widen at a few tuples or jobs, and narrow again at once, so that tests meet spans which keep changing.
-// It is apart from Small because a wide bag has no one order. Turn it on only in tests. See journal/wide-bags.md.
+// It is apart from Small because a wide bag has no one order. Turn it on only in tests. See journal/wide/wide-bags.md.
 var RestlessSpans = os.Getenv(RestlessVariable) != ""
 
 // RestlessVariable is the environment variable that sets RestlessSpans, if it is not empty.

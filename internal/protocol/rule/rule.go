@@ -1,7 +1,7 @@
 // Package rule makes and reads the updates behind the command line's --keep-max, --keep-min and --add.
 //
 // Such an update follows from one result tuple. Scripts print -11 for -11.0, so the update names the
-// fields in which an int and a float of one value are the same. See journal/ints-and-floats.md.
+// fields in which an int and a float of one value are the same. See journal/requests/ints-and-floats.md.
 package rule
 
 import (

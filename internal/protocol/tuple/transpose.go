@@ -36,7 +36,7 @@ func (t *Transposer) LeastTuples() int {
 	return 8
 }
 
-// pays reports whether a block is small enough to need no compression. See journal/columns.md.
+// pays reports whether a block is small enough to need no compression. See journal/storage/columns.md.
 func (t *Transposer) pays(size, rowBytes int) bool {
 	return 5*size <= 3*rowBytes || t.Eager && size <= math.MaxUint16
 }

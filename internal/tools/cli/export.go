@@ -64,7 +64,7 @@ files, and with --follow it goes on doing so as results arrive.`,
 	set.StringSliceVar(&f.Names, "names", nil, "a name for each field, for a header, JSON keys or Parquet columns")
 	// Verbatim text reaches other programs unchanged. It is off because a
 	// spreadsheet would run a cell such as =1+1. Turn it on for files that only programs read. See
-	// journal/reading-files.md.
+	// journal/files/reading-files.md.
 	set.BoolVar(&f.Verbatim, "verbatim", false, "in CSV and TSV, neither guard nor refuse text that a spreadsheet could run")
 	set.IntVar(&f.top, "top", 0, "keep only the best `N`, best first")
 	set.IntVar(&f.by, "by", 0, "the `field` that --top ranks by, counted from 0 (default: the last)")

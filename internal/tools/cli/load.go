@@ -42,11 +42,11 @@ completes an interrupted load, and adds only the new rows of a file that has gro
 	set.BoolVar(&o.Number, "number", false, "put a number after the name, counting on from 0 or from earlier loads of that name")
 	// Loading again repeats a campaign from the same file. It is off so that a
 	// rerun of an interrupted load writes each row once. Turn it on to have every row run a second time. See
-	// journal/load-exactly-once.md.
+	// journal/files/load-exactly-once.md.
 	set.BoolVar(&o.Again, "again", false, "load the file anew, even if it was loaded before")
 	set.Uint64Var(&o.FromRow, "from-row", 0, "after a recovery, the first `row` of a grown file that was never loaded, counted from 1 below the header")
 	// Loading file by file gives workers jobs as soon as the first file has been checked, and not the last. It is off so that a
-	// refusal changes nothing. Turn it on for a large library while paid workers wait. See journal/many-files.md.
+	// refusal changes nothing. Turn it on for a large library while paid workers wait. See journal/files/many-files.md.
 	set.BoolVar(&o.FileByFile, "file-by-file", false, "write each file as soon as it is checked, so that workers can start; needs --types")
 	set.StringSliceVar(&o.Columns, "columns", nil, "keep these columns, by name or by number from 1")
 	set.StringSlice("types", nil, "the type of each column: int, float, string, bytes, bool or any (inferred)")

@@ -40,7 +40,7 @@ If this command is interrupted, the nodes may stay paused until it is run again.
 	}
 	flags := addClientFlags(cmd)
 	// Accepting a loss restarts shards that have no sound majority. It is off because
-	// confirmed writes may vanish. Turn it on once the missing disks are gone for good. See journal/recover.md.
+	// confirmed writes may vanish. Turn it on once the missing disks are gone for good. See journal/cluster/recover.md.
 	acceptLoss := cmd.Flags().Bool("accept-loss", false, "go ahead, and give up what only the absent nodes have")
 	cmd.RunE = func(*cobra.Command, []string) error {
 		ctx := cmd.Context()

@@ -90,12 +90,12 @@ func (o *serveOptions) keptFlags() *pflag.FlagSet {
 	set.Var((*pathFlag)(&config.Credentials), "credentials", "the node.json from 'shardline credentials create'; turns on TLS and tokens")
 	// Trusting local users lets a node without credentials serve them, and start where it cannot tell who calls.
 	// The gain is convenience, and was not measured. It is off because any of them could then read, write and
-	// steer the cluster. Turn it on where you trust every account. See journal/local-users.md.
+	// steer the cluster. Turn it on where you trust every account. See journal/operations/local-users.md.
 	set.BoolVar(&config.TrustLocalUsers, "trust-local-users", false, "without --credentials: serve every user of this machine, not only the node's own")
 	set.StringVar(&config.Node.Zone, "zone", "", "the node's rack or zone; a shard's replicas go to different ones")
 	// A gateway-only node takes clients off the nodes that store data. No gain was measured: the extra hop cut
 	// 182,000 jobs/s to 168,000, so it is off. Turn it on for a machine that clients must use but that should hold
-	// no data. See journal/not-adopted.md.
+	// no data. See journal/speed/not-adopted.md.
 	set.BoolVar(&config.Node.GatewayOnly, "gateway-only", false, "serve clients and hold no replicas")
 	set.Var((*sizeFlag)(&config.MemoryBytes), "memory", "memory that the node may use")
 	set.Var((*pathFlag)(&config.Node.MemoryDir), "memory-dir", "a folder that a reboot empties, for telling a restart from a reboot (default under /dev/shm)")

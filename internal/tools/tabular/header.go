@@ -9,7 +9,7 @@ import (
 )
 
 // A first row is loaded or left out only on proof, because aspirin,oops is built as herb,extract is.
-// journal/first-rows.md has the rule and its figures.
+// journal/files/first-rows.md has the rule and its figures.
 
 type verdict int
 

@@ -13,7 +13,7 @@ import (
 
 // A failed job may leave its process broken, as an error on a GPU does. So a job is blamed only by a sound process: one
 // that is new, or whose last run succeeded. Any other failure costs no try, and has the child replaced. The new child's
-// first failure counts, so a job that always fails is still parked. See journal/sound-processes.md.
+// first failure counts, so a job that always fails is still parked. See journal/workers/sound-processes.md.
 
 // noteFailure notes that a run of this many jobs has failed, and reports whether they may be blamed.
 func (c *child) noteFailure(jobs int) (mayBlame bool) {

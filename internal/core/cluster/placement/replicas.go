@@ -28,7 +28,7 @@ const (
 	maxArriving = 16
 	maxLeaving  = 64
 	// Even a small replica's move costs a snapshot and may pause its shard. So in one plan, a node gives
-	// up one in workingShare of its replicas at most, of those whose shards have workingLoad. See journal/joins.md.
+	// up one in workingShare of its replicas at most, of those whose shards have workingLoad. See journal/cluster/joins.md.
 	workingShare, workingLoad = 64, 1
 )
 

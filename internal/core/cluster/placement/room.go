@@ -9,7 +9,7 @@ import (
 
 // A node whose disk is short of room gives up replicas, largest first, until it will have room again. That begins
 // well before the disk refuses writes. A replica goes only where it fits, so a cluster that is full everywhere moves
-// nothing, and one that has left does not come back to fill the same disk. See journal/a-full-server.md.
+// nothing, and one that has left does not come back to fill the same disk. See journal/storage/a-full-server.md.
 
 // Room is what a member's disk can take. It is zero if the member has not said, as those of release 0.5 do not.
 type Room struct {

@@ -7,7 +7,7 @@ import "github.com/shardline/shardline/internal/protocol/bill"
 // little, so the jobs that others hand on keep it full, and any such rule would leave the last jobs to the sick.
 //
 // Each gateway keeps a reserve among its own loops, so they need not agree, and a lost node takes only its own decisions with it.
-// The loop makes sure that the end has come. See journal/leaving-early.md.
+// The loop makes sure that the end has come. See journal/workers/leaving-early.md.
 
 const (
 	// fewestStayers is how many loops with idle slots a gateway keeps, so that a few deaths or broken machines strand no job.

@@ -8,7 +8,7 @@ import (
 
 // A request on a wide bag runs as one with an open pattern does, over the bag's span. A gateway may hear late that a
 // bag is wide. It then sends a directed request to the home, which answers Wide, and the request goes on as an open one.
-// A route's span stays the one that the hash gives. journal/wide-bags.md has the design.
+// A route's span stays the one that the hash gives. journal/wide/wide-bags.md has the design.
 
 // IsWide reports whether the request's pattern is directed, and its bag is known to be wide.
 func (r *Request) IsWide() bool {

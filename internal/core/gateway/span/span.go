@@ -2,7 +2,7 @@
 //
 // The hash gives a pattern's candidates. If they are the homes of its bags, some of those bags may be wide, and have
 // parts on further shards. Only a home knows them, so a Cache is a guess, and each answer of a home has the epoch
-// by which to judge it. See journal/wide-routing.md.
+// by which to judge it. See journal/wide/wide-routing.md.
 package span
 
 import (

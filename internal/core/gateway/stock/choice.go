@@ -22,7 +22,7 @@ import (
 //
 // Each worker has a fixed, random liking for each shard, and belongs where weight times liking is highest. That is
 // rendezvous hashing: the shares are in proportion, and few workers move when a weight changes. Once no shard has
-// plenty, reservation pools find the rest. journal/wide-routing.md has the measurements.
+// plenty, reservation pools find the rest. journal/wide/wide-routing.md has the measurements.
 
 // After one request in rethinkEvery, a worker moves if another shard is clearly better.
 var rethinkEvery = threshold.Of(8, 2)

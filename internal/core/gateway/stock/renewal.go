@@ -13,7 +13,7 @@ import (
 // A loop may keep its unstarted jobs from one request to the next while its gateway renews them. That is a promise to recall
 // them once their shard has no free job, which includes a pause, or once more urgent jobs wait. The table's calls tell of both
 // (supply.go). A newly required tag recalls them too. Nothing is logged or acknowledged: a renewal lasts under
-// two seconds, which bounds the harm of a lost recall. See models/recall.pml and journal/renewed-stock.md.
+// two seconds, which bounds the harm of a lost recall. See models/recall.pml and journal/workers/renewed-stock.md.
 
 // keeperLife outlasts a renewal, whose reply may first wait for its reads.
 const keeperLife = 3 * time.Second

@@ -1,4 +1,4 @@
-// Package watchcursor is the cursor of a watch, which has all that a reader has seen. See journal/watch.md.
+// Package watchcursor is the cursor of a watch, which has all that a reader has seen. See journal/requests/watch.md.
 //
 // A cursor is an encoded Cursor and its checksum. One that points into a page goes on with that Page, its checksum,
 // and in four bytes the number of its last tuples that are unread.

@@ -1,6 +1,6 @@
 package command
 
-// These need cluster version 4. See journal/best-n.md.
+// These need cluster version 4. See journal/requests/best-n.md.
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 

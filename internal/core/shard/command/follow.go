@@ -2,7 +2,7 @@ package command
 
 import "github.com/shardline/shardline/internal/protocol/errcode"
 
-// These serve a client's `watch`, and need cluster version 4. See journal/watch.md.
+// These serve a client's `watch`, and need cluster version 4. See journal/requests/watch.md.
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 

@@ -1,6 +1,6 @@
 package command
 
-// These need cluster version 4. See journal/wide-bags.md.
+// These need cluster version 4. See journal/wide/wide-bags.md.
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 

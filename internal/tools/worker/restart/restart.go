@@ -8,7 +8,7 @@
 //   - Its program has ended in good order.
 //
 // The last two never hold for a write that had begun when the program was signalled, or that may have met a full
-// disk. See journal/restart-files.md.
+// disk. See journal/workers/restart-files.md.
 package restart
 
 import (

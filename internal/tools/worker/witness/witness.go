@@ -1,7 +1,7 @@
 // Package witness tells whether a program's process group was told to stop from outside, which the program itself can hide.
 //
 // A witness is an idle process in that group. Only a descendant of a session's leader can join its groups. So the worker's
-// executable runs first, as a starter that makes the witness and then becomes the program. See journal/late-stops.md.
+// executable runs first, as a starter that makes the witness and then becomes the program. See journal/workers/late-stops.md.
 //
 // Linux has a witness of its own, which can tell who sent a signal. Other systems use the one in echo.go.
 package witness

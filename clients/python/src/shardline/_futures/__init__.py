@@ -1,4 +1,4 @@
-"""Futures and `eval`: calls of Python functions that travel as jobs. See journal/futures.md.
+"""Futures and `eval`: calls of Python functions that travel as jobs. See journal/python/futures.md.
 
 | Module | Its job |
 |---|---|

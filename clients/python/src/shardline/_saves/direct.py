@@ -1,7 +1,7 @@
 """The saves of a job that this process has claimed itself.
 
 A job hands over a state and goes on. Only its newest waits, and a thread sends it at about the pace
-that journal/pace-of-saves.md gives for the worker loop.
+that journal/workers/pace-of-saves.md gives for the worker loop.
 """
 
 from __future__ import annotations

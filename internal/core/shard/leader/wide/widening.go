@@ -23,7 +23,7 @@ import (
 //	outs               enough parts for servers that join later         a part on each node
 //	other shards       a part on each of those, so that results stay beside their jobs
 //
-// A part that has long been empty asks to be drained. journal/wide-bags.md has the measurements.
+// A part that has long been empty asks to be drained. journal/wide/wide-bags.md has the measurements.
 
 // widthRules are the numbers of that policy.
 type widthRules struct {

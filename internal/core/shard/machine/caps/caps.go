@@ -17,7 +17,7 @@ import (
 
 // Each shard keeps the best N waiting tuples of a capped bag. It drops a tuple only while it has N better ones,
 // so the best N of all shards are never dropped. The command that brings a tuple also drops the one that loses,
-// and a newcomer that loses is never stored. See journal/best-n.md.
+// and a newcomer that loses is never stored. See journal/requests/best-n.md.
 
 // State is a shard's caps.
 type State struct {

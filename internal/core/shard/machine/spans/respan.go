@@ -8,7 +8,7 @@ import (
 
 // A recovery may take a home back to before it listed a part, or a part back to before it closed. So every shard then logs Respan.
 // A home lists all shards in each of its spans, and those that have no part soon leave again. A part stores nothing new
-// until its home has done so. See journal/wide-recovery.md.
+// until its home has done so. See journal/wide/wide-recovery.md.
 
 // Respanned returns the Base of the last Respan, or zero.
 func (st *State) Respanned() uint64 { return st.respanned }

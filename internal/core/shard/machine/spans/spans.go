@@ -13,7 +13,7 @@ import (
 )
 
 // A wide bag has parts on other shards than its home. The home lists a shard in the bag's span before it orders a part
-// there, and until that part has closed. So the span has every shard that holds anything of the bag. See journal/wide-bags.md.
+// there, and until that part has closed. So the span has every shard that holds anything of the bag. See journal/wide/wide-bags.md.
 
 // State is what a shard knows of wide bags.
 type State struct {

@@ -15,7 +15,7 @@ import (
 
 // An update with Numbers looks for its match in a family of bags: those that differ from its own only by int against
 // float, which all have their home here. A field is stored as a float once any of them has a float there.
-// If any of them is wide, the update may be pending, and run on a part (wide_numbers.go). See journal/ints-and-floats.md.
+// If any of them is wide, the update may be pending, and run on a part (wide_numbers.go). See journal/requests/ints-and-floats.md.
 
 // These bound the stored tuples that a field's first float converts in its own entry. See conversions.go for the others.
 var widenedAtOnce, widenedBytes = threshold.Of(1<<15, 2), 16 << 20

@@ -18,7 +18,7 @@ import (
 // Bags that differ only by int against float share a queue, since an update with Numbers may have its match in any of them.
 //
 // A request that is pending has no outcome yet. A finish's update has come in a message, which is running (outbox/running.go) while it
-// is pending. So its finish is not answered, and its job still counts as work. See journal/wide-updates.md.
+// is pending. So its finish is not answered, and its job still counts as work. See journal/wide/wide-updates.md.
 
 // State is the updates that have yet to take effect, or whose outcome has yet to come back from a part.
 type State struct {

@@ -1,42 +1,0 @@
-# A fourth reading of 0.6
-
-Someone who wrote none of the code read the tests that [the third reading](third-reading-of-0.6.md) had left, and every test that was changed or deleted from bb12280a to de6abe63. New tests after a1641405 were mostly not read. [The cases of earlier bugs](open/older-cases.md) were run meanwhile.
-No change hid a loss or a wrong answer. Five gaps were closed, and nobody else has read those tests, or the fix of [2920](bugs/2920-new-processes-outlast-an-urgent-jobs-delay.md).
-
-## Made stricter
-
-| What | The gap | Now | Seen to fail |
-|---|---|---|---|
-| The pace of handshakes | Its tests brought their own clocks, or only expected no wait. They passed when the real clock stood still, which ends all pacing. | `TestAHandshakeIsChargedForItsProcessorTime` | With a clock that stands still |
-| Signs of life | Nothing held the end of a client's patience with a node that only ever sends signs. | `TestAClientLeavesANodeThatGivesOnlySignsOfLife` | With a hundred times that patience |
-| 2792 in Go | Its test called one function on a hand-made call, and never saw a request leave. | The test of that name plays a node. It also holds that the new request's time-out is final, as is that of a cancelled one. | Without the fix, and without sending |
-| 2792 in Python | It had no case in which the request must not be made again. | `test_a_repeat_that_was_cancelled_is_not_made_again` | No |
-| 2793 | Only the second checker held it. | `TestTheFirstRefusalOfATokenBringsTheNewOne` | On the code before the fix |
-
-Python's test of signs of life holds only that its client stays. Nothing holds that it leaves in the end.
-
-## Weaker
-
-- **The second checker's `recalled`.** During a fault, a start counts from when its slot fell idle. That excuses only a slot that was idle before the recall was due, and such a slot has no stock to start. The workload holds its busy slots until then, so a stock that outlasts its 3 s is still caught. What goes unseen is a new claim that a paused bag grants to an idle slot during a fault. It was left as it is.
-- **`TestSpareWorkersLeaveOnlyAtTheEndAndHandTheirJobsOn`** now counts the leavers exactly, and has three obstacles for one. But it has one node and a paused bag. So leaving through several gateways, while others take the jobs, is left to the second checker's `leaving`.
-
-## As strict, or following a rule
-
-| Change | Verdict |
-|---|---|
-| `test_connecting.py`, `test_engine.py` and `test_vectors.py` | They follow new fields and arguments. The first also holds when a token's file is named. |
-| `batchSlips` | It expects the refusal's new words, which are longer. |
-| `relayed` and its abandon test | The relay takes further connections, and the test holds every batch, so none passes early. A batch that is sent again counts twice, so a killer may then strike a batch early. |
-| `TestAPauseDuringAHandshakeDelaysNoLaterOne` | It went with its rule, since a pause uses no processor time. Its successor holds that. |
-| The test of 2790 | It holds both the note and its absence. |
-| `TestSettingsGoOnWhileTokensRotate` (2791) | It gained a blocked take, whose refusal tells the client of the rotation. Its first form, without that, passed three of three runs too. |
-| The second checker's `checkEachOnce` and `backup` | The first is the same check in one place. Only a third of the backups now show that a failed one leaves no files. |
-| The fleet's audit | It is stricter: an overtaken run may count only beside a second copy. |
-| The meter's tests, the stragglers' model and `TestOnlyTheLoopsThatAFleetCanSpareMayLeave` | They follow new rules, and add cases for them. |
-| `startStraggler` and `TestACopyThatHangsIsReplaced` | Each removes a race from its setting, and keeps its assertions. |
-| `TestOnlyACheckpointOfTheSameHistoryDescends` | It went with its code. The tests of cuts' marks replace it, and one forks a real history within a term. |
-| The releases' samples | They only add. |
-
-## The blind sample of Python programs
-
-[The 79 programs](import-and-compare.md#a-blind-sample) were not kept, so **they have still not run since the fix of 2320.** Eight that were added with the fixes of their bugs are in `copied_programs.py`. In each of their places they were equal, or refused by name.
