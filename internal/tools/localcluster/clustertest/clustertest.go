@@ -35,6 +35,11 @@ var build = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	dir := filepath.Join(cache, "shardline-test", fmt.Sprintf("%.8x", sha256.Sum256(module)))
+	// `faultcheck plant` names its bug's overlay here. That program must not replace the one that other tests share.
+	overlay := os.Getenv("SHARDLINE_TEST_OVERLAY")
+	if overlay != "" {
+		dir = filepath.Join(filepath.Dir(overlay), "program")
+	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return "", err
 	}
@@ -47,7 +52,7 @@ var build = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	binary := filepath.Join(dir, "shardline")
-	command := exec.Command("go", "build", "-buildvcs=false", "-pgo=off", "-o", binary, "github.com/shardline/shardline/cmd/shardline")
+	command := exec.Command("go", "build", "-buildvcs=false", "-pgo=off", "-overlay="+overlay, "-o", binary, "github.com/shardline/shardline/cmd/shardline")
 	command.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
