@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"context"
+	"net"
 	"os"
 	"testing"
 	"time"
@@ -47,5 +49,18 @@ func TestRealWorkersSaveAtANoticeAndResumeEachOthersJobs(t *testing.T) {
 		require.Equal(t, last.Run, r.From.Run, "%v", r)
 		require.GreaterOrEqual(t, r.From.At, last.At)
 		last = position{r.ID, max(r.Confirmed, r.From.At+1)}
+	}
+}
+
+func TestALateReplyOfARealJobConfirmsNoLaterSave(t *testing.T) {
+	conn, job := net.Pipe()
+	require.NoError(t, job.Close())
+	connected, hangUp := context.WithCancel(t.Context())
+	hangUp()
+	for range 100 {
+		k := &realKeeper{conn: conn, connected: connected, dir: t.TempDir(), replies: make(chan string, 1)}
+		require.Error(t, k.saveAndWait(connected, nil))
+		k.replies <- ""
+		require.Error(t, k.saveAndWait(connected, nil))
 	}
 }

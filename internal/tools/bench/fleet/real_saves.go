@@ -39,6 +39,9 @@ func (k *realKeeper) notice(context.Context) <-chan struct{} { return k.machine.
 // order returns once the job has replied, since it can make only one call at a time. Its reply does not tell a refusal
 // from a lost claim, so neither fails the benchmark.
 func (k *realKeeper) order(kind string, state []byte) error {
+	if k.connected.Err() != nil { // The reply to the last order may still have come.
+		return shardline.ErrOutcomeUnknown
+	}
 	file, err := os.CreateTemp(k.dir, "state-")
 	if err != nil {
 		return err
