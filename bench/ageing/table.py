@@ -29,11 +29,12 @@ def growth(samples: Samples, figure: str) -> float:
 
 
 def jobs_done(samples: Samples, bag: str) -> Iterator[tuple[float, float]]:
-    """Gives times and counts. No node may report a bag while its leader moves."""
+    """Gives times and counts, but not while leaders move, when some shard may go unreported."""
     name = f'shardline_bag_done{{bag="(\\"{bag}\\", ?int)",space="default"}}'
     for sample in samples:
-        if counts := [sample[n][name] for n in NODES if name in sample.get(n, ())]:
-            yield sample["s"], sum(counts)
+        leaders = of_nodes([sample], "shardline_leaders")
+        if len(leaders) == len(NODES) and max(leaders) - min(leaders) <= 2:
+            yield sample["s"], sum(sample[node].get(name, 0) for node in NODES)
 
 
 def rate(samples: Samples, bag: str) -> float:
@@ -68,7 +69,7 @@ def main() -> None:
     print("| Minutes |", " | ".join(COLUMNS), "|")
     print("|---|" + "--:|" * len(COLUMNS))
     for row, group in groupby(map(json.loads, lines), lambda s: int(s["s"] / 60 / minutes)):
-        if len(samples := list(group)) > 3:
+        if len(samples := list(group)) > 8:
             cells = " | ".join(column(samples) for column in COLUMNS.values())
             print(f"| {row * minutes}-{(row + 1) * minutes} | {cells} |")
 

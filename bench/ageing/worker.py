@@ -12,17 +12,17 @@ PARTS, STEPS = 4, 8
 TOTAL = sum(range(STEPS + 1))
 
 
-def write_results(job: shardline.Job, total: int) -> None:
+def write_results(job: shardline.WorkJob, total: int) -> None:
     for part in range(PARTS):
         job.out("result", job.tuple[0], job.tuple[1], part, total + job.tuple[1])
 
 
-def quick(job: shardline.Job) -> None:
+def quick(job: shardline.WorkJob) -> None:
     time.sleep(0.02)
     write_results(job, TOTAL)
 
 
-def saving(job: shardline.Job) -> None:
+def saving(job: shardline.WorkJob) -> None:
     """Saves after each step. Odd jobs have a state of 1 kB, and even ones of 100 kB."""
     step, total = map(int, (job.saved or b"0 0").split()[:2])
     while step < STEPS:
