@@ -271,6 +271,7 @@ The fault tests, and each independent check or review with what it found.
 
 | Entry | State | Subject |
 |---|---|---|
+| [ageing](checks/ageing.md) | Record | Ninety minutes of a campaign with saves, backups and restarts, and what grew. |
 | [audit-of-silent-faults](checks/audit-of-silent-faults.md) | Record | A second check of the fixes for lost data and silent campaigns. |
 | [breaking-backups-and-rates](checks/breaking-backups-and-rates.md) | Record | A try at breaking continuous backups, rates and timed pauses. |
 | [breaking-saves](checks/breaking-saves.md) | Record | A try at breaking saves, notices and second copies. |

@@ -65,7 +65,7 @@ The fault check's `backups` now adds to one history, and checks its files, but r
 - A restore turned the column blocks of earlier layers into rows. A block that is wanted whole is now copied as it was stored.
 - A drain with no saved take was first allowed into any cluster that was restored from its own. An older test refused that, since the first cluster may live on with the tuples. Now only a drain that waits for backups may.
 - `TestBuckets/lost_site` once ran out of its two minutes for the last worker, beside two other suites on three cores, with round trips of up to 387 ms between its nodes. Nothing more of the cause is known.
-- One run of `faultcheck --faults backups --duration 30s`, with the seed 2299928028, broke `live` with a move that waited over 5 s. It shared three cores with a compiler, and ended before any fault or backup had begun. It was not repeated, so the changed fault has never run.
+- One run of `faultcheck --faults backups --duration 30s`, with the seed 2299928028, broke `live` with a move that waited over 5 s. It shared three cores with a compiler, and ended before any fault or backup had begun. It was not repeated. [Two later runs](../checks/ageing.md#fault-checks) reached the fault.
 
 ## Not built
 
