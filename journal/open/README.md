@@ -5,7 +5,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | Bug | Kind | State |
 |--:|---|---|
 | 2920 | Hang | [Fixed](../bugs/2920-new-processes-outlast-an-urgent-jobs-delay.md) in 0.6 |
-| 2890 | Other | [Fixed](release-0.6.md#the-documented-programs-of-05) in 0.6, but for the message in Python's `jobs` |
+| 2890 | Other | [Fixed](release-0.6.md#the-documented-programs-of-05) in 0.6 |
 | 2810, 2811 | Loss, Wrong answer | [Fixed](../checks/breaking-backups-and-rates.md) in 0.6 |
 | 2790 to 2793 | Other | [Fixed](../checks/record-of-the-speed-work.md#what-the-runs-found) in 0.6 |
 | 2720 to 2723 | Loss, Wrong answer, Other | [Fixed](../checks/breaking-the-speed-work.md) in 0.6 |
@@ -25,6 +25,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1830 | Hang | [Fixed](../storage/a-full-server.md) in 0.6, but for 2470 |
 | 2470 | Hang | [Open](../storage/a-full-server.md#the-lag-that-was-not-kept); a patch exists, and has a price |
 | 2620, 2621 | Hang | [Fixed](../requests/oldest-first.md#the-breaches) in 0.6 |
+| 1831 | Hang | [Open](1831-waiters-on-a-wide-bag.md) |
 | 2342 | Hang | [Open](2342-wrong-after-outlasts-its-worker.md) |
 | 2343 | Hang | [Open](2343-nested-errors-take-ever-longer.md) |
 | 2344 | Other | [Open](2344-tight-process-limit-dumps-stacks.md) |

@@ -15,7 +15,7 @@ The tests of 2ac66ff3 ran that commit's README, tutorial, guides, reference and 
 
 The two refusals have their steps in the changelog, and both prevent a loss. No command, flag, or public name or parameter of the libraries has gone. One metric has, and has its step. The five programs in `examples/go` have not changed, and ran with both libraries.
 
-The changelog had said that the new libraries need "a cluster of 0.5 or later", which the last row refutes. It and the guide now say to upgrade all nodes first. A worker with `after` then said only "unknown operation 35", which is bug 2890. That is fixed for `work` and Go. Python's `jobs` with `after` still says it to a node of 0.5.
+The changelog had said that the new libraries need "a cluster of 0.5 or later", which the last row refutes. It and the guide now say to upgrade all nodes first. A worker with `after` then said only "unknown operation 35", which is bug 2890. Now `work`, Go and Python's `jobs` all say that the node is too old.
 
 ## An upgrade by the guide
 

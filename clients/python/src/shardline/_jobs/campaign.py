@@ -183,9 +183,15 @@ class Campaign:
         if options.after and self._linked_in is None:
             request = {"op": wire.LINK_STAGE, "pattern": options.pattern, "after": options.after}
             call = new_call(options.space, request, ignore)
-            with suppress(VersionMismatch):  # The cluster is still being upgraded.
+            try:
                 yield call
                 self._linked_in = call.request["space"]
+            except VersionMismatch:
+                pass  # The cluster is still being upgraded.
+            except Invalid as error:
+                # A node of 0.5 does not know the request. The verdict will say that it is too old.
+                if "unknown operation" not in str(error):
+                    raise
 
     def _claim_while_busy(
         self, most: int, terms: Callable[[], Message], idle_at: float
