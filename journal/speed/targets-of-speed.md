@@ -1,6 +1,39 @@
 # The targets of speed, measured
 
-Three nodes had 12 of 32 EPYC cores. Each cell has all three runs, which alternated with release 0.5's and passed their audits. The fleets are of 0.6 with [the changes for small servers](small-servers.md), and the other rows of a356a2b9.
+**Every row of the targets is missed,** though `top`, probes and look-ups meet theirs in a narrow bag.
+
+## The release's runs
+
+Three nodes had 12 of 32 EPYC cores, with the commands of [the manual](../../docs/reference/performance.md). Each cell has all three runs, in order, and all passed their audits. The builds are from 85f56bef to 64ec5667. Where both columns have figures, the runs alternated.
+
+| Work | 0.5 | 0.6 | Target | Verdict |
+|---|---|---|---|---|
+| Server time for a job, with a million slots, µs | See below | 65; 39; 40 | 18 | **Missed** |
+| Its lost time after the warm-up, % | | 4.2; 0.002; 0.001 | | |
+| Worker loops, thousand jobs/s | 431; 576; 765 | 519; 800; 875 | 1,500 | **Missed** |
+| 6,000 workers, thousand jobs/s | 135; 147; 171 | 102; 155; 162 | 225 | **Missed,** and about level with 0.5 |
+| Their p99, ms | 129; 52; 40 | 86; 47; 47 | 30 | **Missed** |
+| With 64 on a connection, thousand jobs/s | | 156; 182; 188 | 275 | **Missed** |
+| Their p99, ms | | 50; 37; 41 | 25 | **Missed** |
+| One worker, jobs/s | 342; 353; 404 | 322; 393; 356 | Twice PostgreSQL's 725; 755; 792 | **Missed** |
+| `top`s a second, wide | | 429; 428; 495 | 600 | **Missed** |
+| Range probes a second, wide | | 3,404; 2,901; 3,188 | 15,000 | **Missed** |
+| Look-ups a second among 14 million | | 10,504; 8,324; 10,925 | 30,000 | **Missed** |
+| `load` of CSV, million rows/s | 1.52; 1.98; 2.08 | 1.65; 1.80; 2.00 | 5 | **Missed,** and perhaps still 4 to 9% worse |
+| `load` of Parquet, million rows/s | 2.11; 2.11; 2.10 | 1.94; 2.02; 1.94 | | **7% worse** |
+| Python's `table`, million rows/s | 12.8; 12.2; 12.7 | 11.4; 10.8; 11.2 | | **11% worse,** not traced |
+| Python's `work`, thousand jobs/s | 70; 73; 66 | 65; 64; 72 | | The ranges overlap |
+| Putting 500 MB, MB/s | 184; 255; 240 | 240; 250; 254 | | Level |
+| Getting it first, MB/s | 229; 510; 491 | 223; 296; 377 | | **Perhaps worse,** not traced |
+
+- **The host was contended.** It kept the cores waiting for 168, 373 and 386 s in the fleets, against 10 to 53 s in the earlier sitting. The first fleet was also its machine's first run, and its loss was not traced. So these runs cannot tell whether a job has become dearer than 32 µs.
+- In the rounds of worker loops, 6,000 workers, the lone worker and CSV, it kept them waiting for 237, 55 and 53 s with 0.6, which ran more rows, and 20, 27 and 1 s with 0.5. The last five rows had a quiet host.
+- 0.5's fleets did not start, since I ran its own benchmark, which lacks `--longest-job`. It needs `bench/build-fleet.sh`. The fleet on four cores was not run again.
+- In another sitting, on a contended host, `load` of Parquet did 1.8 in all three runs, `table` 8.9, 13.3 and 13.7, a put 122, 214 and 212, and a get 283, 239 and 288. Python's `work` did 47, 54 and 55 there, beside three other clusters.
+
+## An earlier sitting
+
+The fleets are of 0.6 with [the changes for small servers](small-servers.md), and the other rows of a356a2b9. The runs alternated, and passed their audits.
 
 | Work | 0.5 | 0.6 | Target | Verdict |
 |---|---|---|---|---|
@@ -15,7 +48,7 @@ Three nodes had 12 of 32 EPYC cores. Each cell has all three runs, which alterna
 | One worker, jobs/s | 399; 364; 386 | 394; 377; 424 | 764 | **Missed** |
 | `load` of CSV, million rows/s | 2.11; 1.95; 2.17 | 1.83; 1.76; 1.90 | 5 | **Missed, and 13% worse** |
 
-[Sorted runs](../storage/sorted-runs.md#figures) has three such runs of searches. In wide bags, `top`, probes and look-ups all miss their targets. PostgreSQL was not run again.
+[Sorted runs](../storage/sorted-runs.md#figures) has three such runs of searches. In wide bags, `top`, probes and look-ups all miss their targets.
 
 The fleets are `bench fleet --slots 1000000 --job-length 12.7s --longest-job 20s --duration 32s`, whose mean job is 10 s. The first row adds `--warm-up 20s`, and the second has `--server-cpus 0-3`.
 In the first row's runs, 0.5 lost 0.003 to 0.01% after the warm-up, and 0.6 lost 0.001%. The host kept the cores waiting for 111, 13 and 14 s in the fleets of 0.5, and for 34, 10 and 53 s in those of 0.6.
@@ -23,7 +56,7 @@ The other commands are those of [the manual](../../docs/reference/performance.md
 
 ## What stands in the way
 
-None of these runs was profiled, so the causes are from the counts and from earlier profiles.
+The last two rows are from new profiles. The others are from the counts and from earlier profiles.
 
 | Work | Distance from the roofline | In the way |
 |---|---|---|
@@ -32,7 +65,8 @@ None of these runs was profiled, so the causes are from the counts and from earl
 | Worker loops | 9 µs a job, against 2.5 | Saving and compacting tuples that are taken seconds later |
 | 6,000 workers | 36% of the 428,000 that their jobs allow, or 49% on shared connections | Each job is a request, and costs 57 µs, or 43 µs. |
 | One worker | Two commits in a row, where one would do | [Results are not beside their jobs](two-ends.md#results-beside-their-jobs) in a slow campaign. |
-| `load` | A quarter of the rate at which DuckDB reads | The command uses two of its six cores. The fall since 0.5 was not traced. |
+| `load` of CSV, checking | 0.45 s for five million rows, and 0.2 s to remember them, while the target allows 1 s in all | Both must end before the first row is sent. |
+| `load` of CSV, writing | The nodes need 10.9 processor seconds, so six cores allow 2.8 million rows/s. | Compressing on three replicas takes 2.6 s, copying 2.0 and system calls 1.9. With twelve cores, the writing still takes 1.3 to 1.5 s, which was not profiled. |
 
 ## Two falls since 0.5
 
