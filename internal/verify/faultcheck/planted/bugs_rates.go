@@ -8,7 +8,7 @@ var rateBugs = []Bug{
 	{
 		Name:  "each-shard-has-the-whole-rate",
 		edits: []edit{{leaderDir + "rates/permits.go", "b.asking = l.Links.Call(b.Home, ask,", "b.asking = l.Links.Call(l.Shard, ask,"}},
-		test:  goTest{"./internal/verify/sim", "TestRatesAndTags", "passes the rate"},
+		test:  goTest{"./internal/verify/sim", "TestTheShardsOfAWideBagShareOneRate", "the starts of 10 s miss the rate"},
 	},
 	{
 		Name:  "claim-keeps-its-permit",

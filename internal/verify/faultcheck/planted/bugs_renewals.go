@@ -4,6 +4,8 @@ import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
 
 const recallsFile, renewalFile = "internal/core/gateway/stock/renewal.go", "internal/client/loop/renewal.go"
 
+var noRecall = edit{recallsFile, "loop.client.Recall(loop.stock)", "_ = loop"}
+
 var renewalBugs = []Bug{
 	{
 		Name:  "renewed-job-gets-anothers-reads",
@@ -17,8 +19,18 @@ var renewalBugs = []Bug{
 	},
 	{
 		Name:  "stock-is-never-recalled",
-		edits: []edit{{recallsFile, "loop.client.Recall(loop.stock)", "_ = loop"}},
+		edits: []edit{noRecall},
 		test:  goTest{"./internal/verify/sim", "TestAStockIsRecalledOnceItIsWanted", "was not recalled"},
+	},
+	{
+		Name:  "real-stock-is-never-recalled",
+		edits: []edit{noRecall},
+		test:  goTest{"./test", "TestAPauseRecallsALoopsUnstartedJobs", "no recall has come"},
+	},
+	{
+		Name:  "loop-ignores-its-recall",
+		edits: []edit{{"internal/client/loop/loop.go", "l.ahead.update(l.ahead.planner.Recall)", ""}},
+		test:  goTest{"./test", "TestAPauseRecallsALoopsUnstartedJobs", "a recalled job has started"},
 	},
 	{
 		Name:  "urgent-job-recalls-every-stock",
