@@ -112,15 +112,39 @@ func TestACopyGoesToAnotherHostIfOneIsIdle(t *testing.T) {
 		l.straggle(func() { l.pass(5 * time.Second) })
 		var waiting []*call
 		for _, host := range []string{"sick", "sick", "healthy", "sick"} {
-			// Each has finished a job, of another bag.
-			c := l.startClient(&client{only: l.other, host: host})
-			c.must(l.task, wire.Request{Op: wire.OpOut, Tuples: encode("other", 0)})
-			claim := c.must(l.task, wire.Request{Op: wire.OpClaim, Pattern: encode("other", 0)}).Claims[0]
-			c.must(l.task, wire.Request{Op: wire.OpFinish, Claim: &claim})
-			waiting = append(waiting, l.claimOrCopy(c))
+			waiting = append(waiting, l.claimOrCopy(l.provenWorker(l.other, host)))
 		}
 		l.requireCopy(waiting[2], 7*time.Second)
 	})
+}
+
+// A gateway ranks only its own workers. Whichever finds the job first must leave the others time to offer a better one.
+func TestACopyWaitsForAnotherHostAtAnotherGateway(t *testing.T) {
+	t.Parallel()
+	for healthy := range 3 {
+		t.Run(fmt.Sprint(healthy), func(t *testing.T) {
+			playStragglers(t, func(l *leaseScript) {
+				l.worker = l.startClient(&client{only: l.first, host: "sick"})
+				l.straggle(func() { l.pass(5 * time.Second) })
+				hosts := []string{"sick", "sick", "sick"}
+				hosts[healthy] = "healthy"
+				var waiting []*call
+				for i, host := range hosts {
+					waiting = append(waiting, l.claimOrCopy(l.provenWorker(l.servers[i], host)))
+				}
+				l.requireCopy(waiting[healthy], 7*time.Second)
+			})
+		})
+	}
+}
+
+// provenWorker returns one that has finished a job, of another bag.
+func (l *leaseScript) provenWorker(at *server, host string) *client {
+	c := l.startClient(&client{only: at, host: host})
+	c.must(l.task, wire.Request{Op: wire.OpOut, Tuples: encode("other", 0)})
+	claim := c.must(l.task, wire.Request{Op: wire.OpClaim, Pattern: encode("other", 0)}).Claims[0]
+	c.must(l.task, wire.Request{Op: wire.OpFinish, Claim: &claim})
+	return c
 }
 
 // A crowd of idle slots causes no request until a job is behind, and then about one for each gateway.

@@ -62,7 +62,7 @@ var secondCopyBugs = []Bug{
 	{
 		Name:  "copy-stays-on-its-holders-host",
 		edits: []edit{{stragglerFile, "taker.SharesHost || !taker", "!taker"}},
-		test:  goTest{"./internal/verify/sim", "TestACopyGoesToAnotherHostIfOneIsIdle", "no copy came"},
+		test:  goTest{"./internal/verify/sim", "TestACopyWaitsForAnotherHostAtAnotherGateway", "no copy came"},
 	},
 	{
 		Name:  "outage-counts-as-a-jobs-length",
