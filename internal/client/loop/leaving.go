@@ -64,7 +64,7 @@ func (l *loop) offerToLeave() *bill.Offer {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	held := l.held
-	if !isLeaving && l.blocked.Load() == 0 { // A slot that asks for no job has no room for one.
+	if !isLeaving && (l.blocked.Load() == 0 || l.hasWrongTag.Load()) { // A slot that asks for no job, or may have none, has no room for one.
 		held = max(held, int64(l.Slots))
 	}
 	return &bill.Offer{Held: uint32(held), IsLeaving: isLeaving}

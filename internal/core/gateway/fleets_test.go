@@ -149,6 +149,8 @@ func TestOnlyTheLoopsThatAFleetCanSpareMayLeave(t *testing.T) {
 		"a fifth must stay idle":    {3, func(*wire.SlotReport) {}, 2},
 		"all are full":              {4, func(*wire.SlotReport) {}, 0},
 		"one has another tag":       {0, func(r *wire.SlotReport) { r.Tag = map[bool]string{true: "v2"}[r.Account.ID == 1] }, 0},
+		"one has a derived tag":     {0, func(r *wire.SlotReport) { r.Tag = map[bool]string{true: "code-1"}[r.Account.ID == 1] }, loops - 8},
+		"all have the same tag":     {0, func(r *wire.SlotReport) { r.Tag = "v2" }, loops - 8},
 		"none has finished a job":   {0, func(r *wire.SlotReport) { r.Account.Times = bill.Times{} }, 0},
 		"the last eight have hung":  {0, after(12, func(r *wire.SlotReport) { r.Account.Times = bill.Times{} }), loops - 8},
 		"the last eight are slow":   {0, after(12, func(r *wire.SlotReport) { r.Account.Times[bill.Slow] = 9_000_000 }), loops - 8},

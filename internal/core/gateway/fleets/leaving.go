@@ -1,6 +1,9 @@
 package fleets
 
-import "github.com/shardline/shardline/internal/protocol/bill"
+import (
+	"github.com/shardline/shardline/internal/protocol/bill"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
 
 // Near a campaign's end most slots are idle, but few machines are wholly so. A gateway therefore lets a loop hand back its jobs
 // and leave, if its other loops have room for those and a reserve. How full the loop is does not matter: a sick machine finishes
@@ -44,7 +47,7 @@ func (l *loop) dismissIfSpare() (room uint64, isDismissed bool) {
 	if l.use == nil || l.Offer == nil || l.Offer.IsLeaving {
 		return 0, false
 	}
-	if tags := l.use.Tags; (len(tags) > 0 || l.Tag != "") && tags[l.Tag] != l.use.Workers { // A worker with another tag may be unable to resume its jobs.
+	if !l.use.canResume(l.Tag) {
 		return 0, false
 	}
 	held, r := float64(l.Offer.Held), l.use.reserve
@@ -55,6 +58,17 @@ func (l *loop) dismissIfSpare() (room uint64, isDismissed bool) {
 	}
 	l.Offer.IsLeaving = true
 	return uint64(r.idle) - uint64(l.Offer.Held), true
+}
+
+// canResume reports whether all the fleet's loops may resume a save with this tag.
+func (f *fleet) canResume(tag string) bool {
+	untagged := f.Workers
+	for other, workers := range f.Tags {
+		if untagged -= workers; wire.TagsConflict(tag, other) {
+			return false
+		}
+	}
+	return untagged == 0 || !wire.TagsConflict(tag, "")
 }
 
 // noteHandedOn keeps the jobs that a leaving loop has given up since its last report on the reserve, since the loops that have
