@@ -108,7 +108,11 @@ func (l *Links) endRoundIfOver(s *stream) {
 	}
 	s.window.resize(f.began, l.env.Now(), f.load)
 	if s.window.isPrivate && !l.isLate(s) {
-		l.setWindow(s, l.windowOf(s.leader.node))
+		shared := l.windowOf(s.leader.node)
+		if !s.window.isNodeBusy { // Otherwise rounds that are late now and then would keep undoing the growth of both windows.
+			shared.size = max(shared.size, min(s.window.size, ampleWindow))
+		}
+		l.setWindow(s, shared)
 	}
 	f.isInRound = false
 }

@@ -31,6 +31,8 @@ const (
 	floorShare = 8
 	// The floor of loads is halved at most so often.
 	mostBulkHalvings = 6
+	// A size that is not being used loses 1/lapseTicks of itself in each tick.
+	lapseTicks = 128
 	// heldCallBytes is about the memory of a call and its request, apart from their tuples.
 	heldCallBytes = 1 << 10
 )
@@ -43,6 +45,8 @@ type window struct {
 	// fullAt is the most that was in use while a call was held back, since resizedAt.
 	fullAt    int
 	resizedAt time.Duration
+	// lapsed is the part of a unit that size has yet to lose, times lapseTicks.
+	lapsed int
 	// baseDelay is the longest recent delay at a size of up to ampleWindow.
 	baseDelay time.Duration
 	// clearAt is the last tick at which it held no call back.
@@ -222,6 +226,7 @@ func (w *window) tick(now time.Duration) {
 		w.clearAt = now
 	}
 	if w.size > usualWindow && !w.isInDemand() {
-		w.size -= w.size/128 + 1
+		w.lapsed += w.size
+		w.size, w.lapsed = w.size-w.lapsed/lapseTicks, w.lapsed%lapseTicks
 	}
 }

@@ -306,3 +306,27 @@ func TestCallsWithAReservationGoBeforeNewOnes(t *testing.T) {
 	require.False(t, n.a.send(&command.Ship{Take: command.Take{Move: &command.Move{}, Token: 1}}).HeldBack())
 	require.True(t, n.a.send(&command.Ship{Take: command.Take{Move: &command.Move{}}}).HeldBack())
 }
+
+func TestAStreamThatIsNoLongerLateKeepsWhatItsWindowHasGrown(t *testing.T) {
+	n := newFullNetwork(t)
+	n.pass(lateAfter)
+	s := n.a.stream(shard)
+	require.True(t, s.window.isPrivate)
+	s.window.size, s.flight.began = 4*usualWindow, n.a.Now()-time.Millisecond
+	n.b.answerFences(0)
+	n.makeRoom(usualWindow)
+	require.False(t, s.window.isPrivate)
+	require.Equal(t, 4*usualWindow, s.window.size)
+}
+
+func TestASmallWindowLapsesNoFasterThanALargeOne(t *testing.T) {
+	defer func(usual int) { usualWindow = usual }(usualWindow)
+	usualWindow = 4
+	for _, size := range []int{16, 8192} {
+		w := newNetwork(t).a.newWindow(1, size)
+		for range 64 {
+			w.tick(time.Second)
+		}
+		require.InEpsilon(t, 0.6*float64(size), w.size, 0.1)
+	}
+}
