@@ -288,6 +288,7 @@ The fault tests, and each independent check or review with what it found.
 | [final-check](checks/final-check.md) | Record | The last checks of releases 0.1 and 0.2. |
 | [five-replicas](checks/five-replicas.md) | Record | The bound of 5 s with five replicas. |
 | [fourth-reading-of-0.6](checks/fourth-reading-of-0.6.md) | Record | The last tests that changed in 0.6. |
+| [long-fault-checks-of-0.6](checks/long-fault-checks-of-0.6.md) | Record | Thirteen long checks that broke the bound of 5 s, and why HTTP requests started over. Patch: [wider-windows](checks/long-fault-checks-of-0.6-wider-windows.patch). |
 | [long-stalls](checks/long-stalls.md) | Record | The causes of three stalls of over five seconds. |
 | [machine-scripts](checks/machine-scripts.md) | Current | Scripts for each pair of the state machine's features. |
 | [reading-raft-and-pebble](checks/reading-raft-and-pebble.md) | Record | The code, read against the source of Raft and Pebble. |

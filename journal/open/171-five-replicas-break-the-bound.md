@@ -4,6 +4,8 @@ Its case needs an idle machine. At first it failed there after 17 s, when a `wai
 With all the changes below, at 8d5eab39, its one run failed after 183 s: a `top` of a capped wide bag had been owed for 11 s, and 425 answers were owed. [Its causes](#the-top-of-a-capped-bag) are mended.
 **The case still fails.** Its last run, on 16 cores of a busy machine, ended after 57 s: an open `move` by a range took 8.3 s to find no match while four nodes were drained. That was not traced, and no run has had an idle machine since.
 
+[The checks of 0.6](../checks/long-fault-checks-of-0.6.md) have the latest runs.
+
 ## The early failure
 
 It came from the admission windows, which the case keeps at 2 to 16 calls. They were not widened. A trace of every call that was held for long found three causes.
