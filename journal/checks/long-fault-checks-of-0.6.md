@@ -70,7 +70,7 @@ All had default settings, `--duration 30m`, eight cores and a fresh seed. A run 
 | 7cc8a9ab | 4 | 10 to 21 | Passed | **Failed:** an `out` | Passed | Passed |
 | 7cc8a9ab | 6 | 18; 19 | | **Failed** twice: an `out` | | |
 | With the fix of `top` | 6 | 19; 10; 26 | | **Failed** three times: an `inp` | | |
-| And the fix of the windows' growth | 6 | 23; 16 | | Passed twice, with 4.5 and 3.5 s | | |
+| And the fix of the windows' growth | 6 | 23; 16; 8 | | Passed three times, with 4.5, 3.5 and 4.6 s | | |
 | With wider windows, and neither fix | 6 | 18; 9; 6 | | **Failed** three times: a `top` | | |
 | With wider windows, and the fix of `top` | 8 | 22; 25; 27 | | Passed. **Failed** twice: a `wait`, a deep `top` | | |
 
@@ -87,7 +87,7 @@ A `top` now waits for those for half as long as reading its bag would take, and 
 With small thresholds, a gateway's window has 4 to 8 calls for a late stream, of which plain calls may get just one. Writes of 2 KiB count as loads, and go one in each round trip. Traces showed calls held for up to 12 s, once a round trip took 0.2 s or more. Real windows have at least 128 calls, though 32 writers of large tuples would queue in the same way.
 
 - **Two faults kept windows from growing.** A stream that was late only now and then lost its own window each time, and with it the growth. Its node's window now takes that size, unless the node is busy. And an unused window lost at least one call in each tick, so a small one was gone in a quarter of a second. The two were not measured apart.
-- On two full cores that fix had shown no gain, so I first dropped it. On six, it passed twice where the build before had failed three times. That is few runs, and `bench overload` was not run again.
+- On two full cores that fix had shown no gain, so I first dropped it. On six, it passed three times where the build before had failed three times. That is few runs, and `bench overload` was not run again.
 - Loads still go one at a time, so the failures on an `out` of several KiB may come back. A deep `top` also still takes 4 s and more.
 - [Raising the small thresholds](long-fault-checks-of-0.6-wider-windows.patch) was tried and not kept. It would change the test, and it passed only one run of six.
 - **A wrong guess** was that searches starved for their budget. Their queue had 16 steps at most.
