@@ -1,7 +1,7 @@
 # A fourth reading of 0.6
 
 Someone who wrote none of the code read the tests that [the third reading](third-reading-of-0.6.md) had left, and every test that was changed or deleted from bb12280a to de6abe63. New tests after a1641405 were mostly not read. [The cases of earlier bugs](../open/older-cases.md) were run meanwhile.
-No change hid a loss or a wrong answer. Five gaps were closed, and nobody else has read those tests, or the fix of [2920](../bugs/2920-new-processes-outlast-an-urgent-jobs-delay.md).
+No change hid a loss or a wrong answer. Five gaps were closed. [A last reading](#a-last-reading) took those tests, and the fix of [2920](../bugs/2920-new-processes-outlast-an-urgent-jobs-delay.md).
 
 ## Made stricter
 
@@ -40,3 +40,22 @@ Python's test of signs of life holds only that its client stays. Nothing holds t
 ## The blind sample of Python programs
 
 [The 79 programs](../python/import-and-compare.md#a-blind-sample) were not kept, so **they have still not run since the fix of 2320.** Eight that were added with the fixes of their bugs are in `copied_programs.py`. In each of their places they were equal, or refused by name.
+
+## A last reading
+
+Another reader, who also wrote none of it, took the product's changes and the new tests from a1641405 to fe8bcf11, the five tests above, and the seven cases that were amended last. **No loss, wrong answer or dependence on luck was found.**
+
+| What | Verdict |
+|---|---|
+| The fix of 2920 | It only lengthens a delay, which is divided among the slots. |
+| The five tests above | Each runs on a simulated clock, or counts only its own thread's time. |
+| The seven cases | Each changes its setting and keeps its verdict. With IDs, `open_waiters_fill_memory` now fails its bound of time. |
+| Cuts' marks | A snapshot brings its own marks, and a proof is still logged after the capture. |
+| Sweeps behind saves, and a layer's size | They only compact and estimate. A wrong estimate moves the start of a new chain. |
+| Named requests that run on | The shards see only a late cancel. A caller who stops waiting gets `outcome_unknown`, and must repeat the request. |
+| Leaving early, and copies that move on | A job goes back with its last stored save. |
+| The waits for an index, and the windows | They change only how long things take. **The overload benchmark has not run since the windows changed.** |
+
+The sample of 0.6 has leases of an hour, and had been opened only in its first minutes. Its folder and both instants also opened whole on nodes whose calendar was 40 days ahead.
+The six new tests of the store passed ten runs, that of a recall six, that of real workers' saves five, and those of a backup's history two. The machine was very busy, so none of this shows how they fare on an idle one.
+The machine's scripts were read only for their use of clocks and chance. The ageing driver and the manual were not read.

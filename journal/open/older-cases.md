@@ -2,7 +2,7 @@
 
 There are 537 behind `../shared/bugs/run fixed`. All have now been run, but not on one build: 364 at 2ea2cdf1, and the rest at a1641405. **The 364 were not run again.** None showed a loss or a wrong answer. One showed a hang, which is [fixed](../bugs/2920-new-processes-outlast-an-urgent-jobs-delay.md). [Some still have no verdict.](#no-verdict)
 
-To run them, copy `../shared/bugs` and `../shared/cases`, and apply [the patch of their libraries](ids-and-versions-for-older-cases.patch) and [that of 18 cases](amended-older-cases.patch). Someone else has read the first eleven of those, but not the seven of the second run. Compile Python's library first, since the runner writes no bytecode, and that doubles the time of each import.
+To run them, copy `../shared/bugs` and `../shared/cases`, and apply [the patch of their libraries](ids-and-versions-for-older-cases.patch) and [that of 18 cases](amended-older-cases.patch). Someone else has read each of those. Compile Python's library first, since the runner writes no bytecode, and that doubles the time of each import.
 
 ## The second run
 
