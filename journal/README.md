@@ -292,6 +292,7 @@ The fault tests, and each independent check or review with what it found.
 | [long-stalls](checks/long-stalls.md) | Record | The causes of three stalls of over five seconds. |
 | [machine-scripts](checks/machine-scripts.md) | Current | Scripts for each pair of the state machine's features. |
 | [reading-raft-and-pebble](checks/reading-raft-and-pebble.md) | Record | The code, read against the source of Raft and Pebble. |
+| [planted-bugs-of-0.6](checks/planted-bugs-of-0.6.md) | Record | Which planted bugs were run for 0.6, and which were missed. |
 | [record-of-release-05](checks/record-of-release-05.md) | Record | The last independent check of 0.5. |
 | [record-of-saves-and-copies](checks/record-of-saves-and-copies.md) | Record | Saves and second copies under faults. |
 | [record-of-the-rules](checks/record-of-the-rules.md) | Record | The rules of 0.6 under faults. |

@@ -24,7 +24,7 @@ A tester who wrote none of the product extended the [second checker](../../inter
 | A job that says "later" loses no try, and does not start early | `paced` | `later-is-free`, `later-not-early` | |
 | The latest instant of a history with `--keep` is one instant, with all that was confirmed | `backup` | The older checks | |
 
-**The recall itself is not checked.** With recalls removed from the gateway, `stocks` passed, also once its jobs were held up so that no stock could be used up. The likely reason is that such a stock is not renewed either, and so runs out within the 3 s. Only that outer bound is held. `handed-back` is judged only ten seconds after any fault, so the runs with faults seldom or never reached it.
+**The recall itself is not checked.** With recalls removed from the gateway, `stocks` passed, also once its jobs were held up so that no stock could be used up. The likely reason is that such a stock is not renewed either, and so runs out within the 3 s. Only that outer bound is held, though [other tests catch the removal](planted-bugs-of-0.6.md). `handed-back` is judged only ten seconds after any fault, so the runs with faults seldom or never reached it.
 
 **No record covers** these:
 

@@ -42,9 +42,9 @@ Fewest and most starts in any 10 s, from `TestARateBoundsTheStartsOfEveryKindOfL
 
 In seed 32 of `sim.TestRatesAndTags`, a pause of 0.3 s was still in force at the end. The asking node set its end by its own calendar, which the simulation had put far ahead. The catalog now keeps the length too, and its leader also ends a pause once it has seen it for that long on its monotonic clock. Timing only by the length was rejected, since every election would then start a long pause again.
 
-## Open
+## Planted bugs
 
-- **The simulation misses its planted bug** `each-shard-has-the-whole-rate`. Its wide bag may have jobs only on its home, so it may not test permits across shards at all. The fault check catches `claim-keeps-its-permit` and `any-tag-gets-a-job`. The other two planted bugs have not been run.
+The seeds of `TestRatesAndTags` miss `each-shard-has-the-whole-rate`, perhaps since their wide bag has jobs only on its home. [A script of its own now catches it](../checks/planted-bugs-of-0.6.md), without faults. The fault check catches `claim-keeps-its-permit` and `any-tag-gets-a-job`, and the other two are caught too.
 
 ## Limits
 

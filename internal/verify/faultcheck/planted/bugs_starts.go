@@ -33,7 +33,7 @@ var startBugs = []Bug{
 	{
 		Name:  "newer-minority-is-believed",
 		edits: []edit{{"internal/core/consensus/disputes.go", "if !ahead.provesOlder(older) {", "if true {"}},
-		test:  goTest{"./internal/core/cluster", "TestAnOriginalIsNotOverwrittenFromARehearsalThatLeftANodeOut", "has a later history"},
+		test:  goTest{"./internal/core/cluster", "TestAnOriginalIsNotOverwrittenFromARehearsalThatLeftANodeOut", "replicas that lack a count have a leader"},
 	},
 	{
 		Name:  "last-write-is-no-fork",
