@@ -2,13 +2,13 @@
 
 import json
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from itertools import groupby, pairwise
 from pathlib import Path
 from statistics import mean
 from typing import Any
 
-Samples = list[dict[str, Any]]
+Samples = list[dict[Any, Any]]
 NODES = ("node0", "node1", "node2")
 
 
@@ -28,18 +28,18 @@ def growth(samples: Samples, figure: str) -> float:
     )
 
 
-def jobs_done(samples: Samples, bag: str) -> Iterator[tuple[float, float]]:
-    """Gives times and counts, but not while leaders move, when some shard may go unreported."""
+def count_jobs(samples: Samples, bag: str) -> None:
+    """Notes a bag's finished jobs in each sample, unless a moving leader has upset the count."""
     name = f'shardline_bag_done{{bag="(\\"{bag}\\", ?int)",space="default"}}'
-    for sample in samples:
-        leaders = of_nodes([sample], "shardline_leaders")
-        if len(leaders) == len(NODES) and max(leaders) - min(leaders) <= 2:
-            yield sample["s"], sum(sample[node].get(name, 0) for node in NODES)
+    done = [sum(sample.get(node, {}).get(name, 0) for node in NODES) for sample in samples]
+    for i in range(1, len(samples) - 1):
+        if done[i - 1] < done[i] < done[i + 1]:
+            samples[i]["done", bag] = done[i]
 
 
 def rate(samples: Samples, bag: str) -> float:
-    (began, first), *_, (ended, last) = jobs_done(samples, bag)
-    return (last - first) / (ended - began)
+    first, *_, last = (s for s in samples if ("done", bag) in s)
+    return float((last["done", bag] - first["done", bag]) / (last["s"] - first["s"]))
 
 
 def mean_and_most(values: list[float]) -> str:
@@ -65,10 +65,13 @@ COLUMNS: dict[str, Callable[[Samples], str]] = {
 
 def main() -> None:
     lines = Path(sys.argv[1], "samples.jsonl").read_text().splitlines()
+    run = [json.loads(line) for line in lines]
+    for bag in ("quick", "saving", "script"):
+        count_jobs(run, bag)
     minutes = int(sys.argv[2]) if len(sys.argv) > 2 else 10
     print("| Minutes |", " | ".join(COLUMNS), "|")
     print("|---|" + "--:|" * len(COLUMNS))
-    for row, group in groupby(map(json.loads, lines), lambda s: int(s["s"] / 60 / minutes)):
+    for row, group in groupby(run, lambda s: int(s["s"] / 60 / minutes)):
         if len(samples := list(group)) > 8:
             cells = " | ".join(column(samples) for column in COLUMNS.values())
             print(f"| {row * minutes}-{(row + 1) * minutes} | {cells} |")

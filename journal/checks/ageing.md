@@ -17,7 +17,7 @@ The mark was that the rate, memory and disk stay level under a campaign with sav
 
 The program was a1641405. From minute 70 the nodes also had the two fixes below, and were built without the compiler's profile. Neither build had [the marks of cuts](../files/continuous-backup.md#forks).
 
-Compilers and tests shared the cores during most of minutes 3 to 75, and the host stole 2 to 22%. The workers' sleeps also bound the rate, at 1,600 quick jobs a second. So the run would show a steady decline, but not one of 5%. It says nothing of a saturated cluster.
+Compilers and tests shared the cores during most of minutes 3 to 75, and the host stole 2 to 22%. The workers' sleeps also bound the rate, at 1,600 quick jobs a second. That contention also made nodes call themselves slow 52 times. So the run would show a steady decline, but not one of 5%. It says nothing of a saturated cluster.
 
 ## Figures
 
@@ -26,20 +26,22 @@ There is a sample every 15 s. Memory, disk, files and goroutines are those of on
 | Minutes | Quick jobs/s | Saving jobs/min | Nodes' cores | Resident MB | Heap MB | Disk MB | Open files | Goroutines | Backups MB |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
 | 0-10 | 1,124 | 273 | 0.64 | 180 (235) | 92 (175) | 211 (257) | 76 (110) | 34 (37) | 54 (107) |
-| 10-20 | 1,051 | 273 | 0.55 | 195 (277) | 107 (199) | 252 (278) | 106 (134) | 34 (40) | 133 (149) |
-| 20-30 | 1,040 | 276 | 0.52 | 193 (267) | 98 (178) | 273 (308) | 124 (155) | 34 (36) | 146 (165) |
-| 30-40 | 1,133 | 271 | 0.58 | 299 (432) | 165 (345) | 307 (378) | 165 (232) | 34 (37) | 214 (241) |
-| 40-50 | 1,168 | 274 | 0.57 | 343 (492) | 189 (380) | 316 (513) | 173 (308) | 34 (39) | 270 (316) |
-| 50-60 | 1,123 | 277 | 0.56 | 244 (424) | 137 (323) | 347 (517) | 213 (349) | 34 (38) | 261 (311) |
-| 60-70 | 1,154 | 277 | 0.60 | 238 (398) | 133 (292) | 363 (523) | 230 (385) | 34 (38) | 154 (177) |
-| 70-80 | 1,123 | 2,105 | 0.65 | 215 (372) | 117 (257) | 342 (521) | 206 (383) | 34 (37) | 168 (182) |
+| 10-20 | 1,053 | 272 | 0.55 | 195 (277) | 107 (199) | 252 (278) | 106 (134) | 34 (40) | 133 (149) |
+| 20-30 | 1,038 | 276 | 0.52 | 193 (267) | 98 (178) | 273 (308) | 124 (155) | 34 (36) | 146 (165) |
+| 30-40 | 1,112 | 276 | 0.58 | 299 (432) | 165 (345) | 307 (378) | 165 (232) | 34 (37) | 214 (241) |
+| 40-50 | 1,144 | 274 | 0.57 | 343 (492) | 189 (380) | 316 (513) | 173 (308) | 34 (39) | 270 (316) |
+| 50-60 | 1,125 | 277 | 0.56 | 244 (424) | 137 (323) | 347 (517) | 213 (349) | 34 (38) | 261 (311) |
+| 60-70 | 1,151 | 275 | 0.60 | 238 (398) | 133 (292) | 363 (523) | 230 (385) | 34 (38) | 154 (177) |
+| 70-80 | 1,129 | 277 | 0.65 | 215 (372) | 117 (257) | 342 (521) | 206 (383) | 34 (37) | 168 (182) |
+| 80-90 | 1,204 | 279 | 0.73 | 221 (353) | 115 (257) | 333 (415) | 196 (284) | 34 (37) | 165 (191) |
 
-The end of the run is still to come.
+**All 6,125,030 jobs had each of their four results exactly once in the drained files.** The last backup was a minute old and had 84 MiB. The restored nodes were ready within 10 s of the kill.
 
 | What | Verdict |
 |---|---|
 | The rate, the nodes' cores, goroutines | Level |
-| The drain, the backup command and the workers that stayed | Level in memory and open files. They were never restarted. |
+| The workers that stayed | Level in memory and open files. They were never restarted. |
+| The drain and the backup command | They went from 55 and 39 MB at minute 5 to 66 and 47 at minute 90, which is about their swing between samples. Their open files were level. |
 | The nodes' memory | It rose until minute 50. In profiles at minute 47, Pebble's block cache had 59 to 110 MB, and no other part had over 34. That cache stops at a fifth of `--memory`, but the run did not reach that, so a plateau was not seen. The profiles are coarse, in steps of 8 MB. |
 | The nodes' disk and open files | They grew, for the two reasons below. |
 | The backups' folder | It grew with the remembered rows, and doubled while one shard was sent again and again. |
@@ -55,7 +57,7 @@ At minute 35, a node had over 80 tables in its top level, nearly all of about 1 
 | Sweep the whole range every few minutes | It would copy all live saves each time, which [was given up before](../jobs/storing-saves-once.md). |
 | **Sweep the part that deletions have left behind, once it is as large as the rest** | Chosen. It does nothing where Pebble drops the tables itself. |
 
-In the store's test, 84 MB pass through two shards in 40 minutes. Over 21 MB stayed before, and 8 MB do now. 
+In the store's test, 84 MB pass through two shards in 40 minutes. Over 21 MB stayed before, and 8 MB do now. At minute 90, the three nodes together had one table left from minutes 80 to 84. The mean disk fell from 363 to 333 MB after the fix. But no long stretch without restarts has run with it.
 Its cost under many large saves was not measured.
 
 A restart forgets the ranges that wait. So each restart still leaves some minutes' worth of such tables to Pebble, and the tables from before minute 70 mostly stayed. That is not mended.
