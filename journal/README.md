@@ -295,6 +295,7 @@ The fault tests, and each independent check or review with what it found.
 | [planted-bugs-of-0.6](checks/planted-bugs-of-0.6.md) | Record | Which planted bugs were run for 0.6, and which were missed. |
 | [record-of-release-05](checks/record-of-release-05.md) | Record | The last independent check of 0.5. |
 | [record-of-saves-and-copies](checks/record-of-saves-and-copies.md) | Record | Saves and second copies under faults. |
+| [record-of-the-release-0.6](checks/record-of-the-release-0.6.md) | Record | The last independent check of 0.6. |
 | [record-of-the-rules](checks/record-of-the-rules.md) | Record | The rules of 0.6 under faults. |
 | [record-of-the-speed-work](checks/record-of-the-speed-work.md) | Record | The speed work of 0.6 under faults. |
 | [review](checks/review.md) | Record | The first review of the request path, the store and the libraries. |

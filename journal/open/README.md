@@ -4,6 +4,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 
 | Bug | Kind | State |
 |--:|---|---|
+| 2990, 2991 | Other | [Open](../checks/record-of-the-release-0.6.md#the-checkers-own-mistakes), in the second checker only |
 | 2920 | Hang | [Fixed](../bugs/2920-new-processes-outlast-an-urgent-jobs-delay.md) in 0.6 |
 | 2890 | Other | [Fixed](release-0.6.md#the-documented-programs-of-05) in 0.6 |
 | 2810, 2811 | Loss, Wrong answer | [Fixed](../checks/breaking-backups-and-rates.md) in 0.6 |
