@@ -62,7 +62,7 @@ A job now pays three short locks, a reading of the clock and a logarithm, in pla
 
 A slow machine with jobs of hours looks healthy, since a state is opaque. If 1% of the machines run at a fifth of the speed, the bill is 0.8 points too low.
 
-Where saves take minutes to be confirmed, it is too high. The run that resumes knows what its save embodies, but not how much of that the dead worker had heard of.
+Where saves took minutes to be confirmed, it was too high. [A save now counts once it is sent](../speed/whole-bill.md#what-was-avoidable).
 
 ## The time left
 

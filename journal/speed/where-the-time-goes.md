@@ -1,6 +1,6 @@
 # Where the time goes
 
-[The second table](#the-second-table) is the newest. The sections before it are of earlier builds.
+[The third table](#the-third-table) is the newest. The sections before it are of earlier builds.
 
 ## The questions for separate machines
 
@@ -300,12 +300,122 @@ The campaigns of the target are now rehearsed for release 0.6, with some real sc
 4. What does the docking lose at a million slots, in the table's run and in a longer one at real speed? That takes eleven more.
 5. What does the steered screen lose with all 30,000 slots and little compression, in this release and in 0.5? That takes half an hour on quiet cores, which one shared machine cannot give. Each gets three servers and two other machines.
 
+The machines were like those above. Unless a row says otherwise, a run had b520d498, and a server was killed for good. Over a run, the host stole up to 33% of a server's time, and up to 19% of a load computer's. Real workers ran on the load computers.
+
+### A million slots
+
+The table's command ran three times on the same machines. All audits passed, with 15,075,075 jobs counted once.
+
+**It took 218 s, against a limit of 157 s, and each slot lost 41 s.** That is 1.4 times the limit, and 1 s more than a scheduler can promise without knowing the jobs' lengths.
+
+| | The second table | First run | b74c41a3 | b74c41a3, with 16 real machines |
+|---|--:|--:|--:|--:|
+| Took, s | 219 | **218** | 223 | 232 |
+| Lost a slot, s | 42.5 | **40.9** | 40.2 | 51.5 |
+| Of that, idle in the end | | 32.3 | 32.5 | 30.2 |
+| Half, 90% and the last had connected, s | 5, 9, 11 | 5, 10, 15 | 5, 10, 14 | 6, 23, 44 |
+| Half, 90% and the last had ended, s | 193, 205, 219 | 193, 207, 218 | 193, 206, 223 | 204, 217, 232 |
+| Workers that ended with an error | | 0 | 0 | 2,234 |
+| The reported bill's excess, points | | 0.1 | 0.1 | −2.2 |
+
+In the last column, the load computers were full while a thousand real slots started, with up to 66% of their time in the kernel, and two servers were 29 and 39% stolen. Workers timed out as they connected, and were started again. The same build had no such trouble without real workers. The rest of this section is of the first run, with the shares defined as above.
+
+| | Connect | First jobs | Steady | End | Exit |
+|---|--:|--:|--:|--:|--:|
+| Half of the machines had finished | 5.1 | 5.3 | 155 | 193 | 194 |
+| 90% had | 10.1 | 11.4 | 159 | 207 | 208 |
+| The last had | 14.8 | 15.0 | 172 | 218 | 218 |
+| **The long tail** | 4.7 | 3.6 | 13 | **12** | 10 |
+| **Slots:** computing | 88.6 | 86.3 | 97.1 | 13.0 | 1.2 |
+| Connecting | 6.3 | 6.7 | 0 | 0 | 0 |
+| Waiting for a first job | 4.7 | 5.8 | 0.1 | 0 | 0 |
+| Waiting for the next | 0.4 | 1.2 | 0.6 | 1.8 | 0 |
+| Waiting for others, with no job to come | 0 | 0 | 2.2 | **85.2** | **98.8** |
+| **Servers' processors:** computing | 10.5 | 18.0 | 10.5 | 13.2 | 5.3 |
+| Collecting garbage, and scheduling | 3.0 | 4.7 | 2.5 | 4.0 | 1.3 |
+| Sending, TLS included | 9.8 | 9.8 | 4.1 | 3.5 | 2.3 |
+| Writing and reading files | 3.5 | 3.1 | 2.0 | 2.4 | 1.3 |
+| The tunnels and the rest of the kernel | 14.7 | 15.4 | 14.6 | 14.0 | 9.6 |
+| Stolen by the host | 12.4 | 9.4 | 6.1 | 2.9 | 0.5 |
+| Waiting for a disk | 1.2 | 1.2 | 1.1 | 1.1 | 0.6 |
+| Idle | 45.0 | 38.3 | 59.2 | 59.0 | 79.1 |
+| **The busiest server's main loop** was busy | 75 | **92** | 55 | 79 | 41 |
+| The load computers were idle | 13 | **1** | 40 | 71 | 94 |
+| Settles a second | 10,000 | 18,700 | 17,500 | 11,100 | Under 100 |
+| Their mean time at a node, ms | 74 | 93 | 134 | 38 | |
+
+| What a worker waits for | Count | Median, ms | Slowest 1%, ms | Longest, ms |
+|---|--:|--:|--:|--:|
+| Its connection | 20,972 | 66 | 3,719 | 6,259 |
+| A slot's first job, once connected | 1,309,504 | 125 | 2,736 | 6,685 |
+| A slot's next job | 13,994,195 | 0.04 | 3,178 | 41,943 |
+| A finish to be confirmed, which holds up no slot | 15,073,614 | 684 | 1,679 | 7,078 |
+
+| Phase | Why the last were last |
+|---|---|
+| Connect, first jobs | They booted last, at 9.3 s on average, and waited up to 7 s while their own computers and a server's loop were full. That is slower than in the second table, in both runs, and the cause was not traced. |
+| Steady | They are small machines, of 16 slots against 62, whose every slot got a second copy or had a long job. That costs nothing. |
+| End | More work. The last 1% had a last job of 59 s on average, against 42 s for all, and none was sick. The very last ran a copy until the other run had been stored. |
+| Exit | They are the same machines. Half of the fleet now leaves 1 s after its own last job instead of 5 s, and all had left 0.1 s after the last result. |
+
+### The four campaigns
+
+Causes are in percent of the bill. The gap is the reported loss less the benchmark's, in points. The end is in longest jobs. Only the rows marked as whole have a campaign's full length, and the end weighs far more in the others.
+
+| Run | Compressed | Took, and the limit, s | Lost, % | `end` | `idle` | `killed` | `stopped` | `saving` | `sick` | Gap | End |
+|---|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Simulations, whole, states of 1,000 bytes, three servers | 100 | 1,905, 1,777 | **3.04** | 0.68 | 0.15 | 1.23 | 0.03 | 0.08 | 0.80 | −0.33 | 1.0 |
+| The same with 12,500 bytes, as in the second table. **Its audit failed.** | 160 | 1,223, 1,109 | **5.23** | 1.00 | 0.63 | 1.28 | 0.20 | 1.21 | 0.70 | −1.10 | 1.1 |
+| That again at 947996da, with 32 h of work and six real machines instead of four | 160 | Cut at 900, 742 | **12.1** | 1.98 | 1.31 | 1.72 | 0.73 | 4.96 | 0.87 | −3.26 | Over 1.2 |
+| Steered screen, whole, three servers | 8 | 1,916, 1,879 | **3.41** | 1.38 | 0.32 | 0.05 | 0.01 | 0 | 1.27 | −0.32 | 1.0 |
+| The same with release 0.5, and no real workers | 8 | Cut at 3,300, 1,879 | **67.3** | 66.6 | 0.04 | 0.01 | 0 | 0 | 0.63 | | 265 |
+| Bundles, with 200 min of work and states of 100 bytes | 10 | 1,710, 1,250 | 22.2 | 19.9 | 0.73 | 0.28 | 0.02 | 0.08 | 1.01 | −0.42 | 1.5 |
+| The same with 50 min, and no real workers | 10 | Cut at 780, 360 | 18.3 | 13.2 | 2.47 | 0.62 | 0.31 | 0.07 | 1.19 | −0.74 | Over 1.4 |
+| Docking, with 22 min of work | 1 | 1,546, 1,484 | 5.15 | 4.16 | 0.08 | 0 | 0 | 0 | 0.76 | −0.21 | 1.1 |
+
+The two cut runs of this release had one and four jobs left when the machines had to go back, so they did not show whether the end meets its mark. All other audits passed.
+
+- **Real workers kept all others from leaving.** In the long bundles and the docking, no machine left early. Python derives a tag from its code, and a node let nobody leave while its workers' tags differed, though a derived tag keeps nobody from resuming a job. Those ends cost 307 s and 58 s a slot. b74c41a3 heeds only chosen tags, and the table's run with real workers shows that. The simulations had real workers too, so their `end` may be high.
+- **The bundles end now.** Without real workers their end cost 49 s a slot, against about 175 s in the second table, and half of the machines had left 130 s after the bag was empty. But one loop was 99% busy from second 240 to 440, the slowest 1% of finishes took 128 s, and seven leaving workers gave up waiting for an answer. The saves were ten times as frequent as real ones.
+- **A whole day of bundles would lose about 3.6%, and four hours of docking about 1.4%,** by calculation. That adds the long runs' other causes, 3.0 and 1.0% of the work, to one end. For the bundles that is all 67 s which a slot lost in the short run. With the end in which nobody left, they would lose 6.1%. An hour of docking would lose 1.9% with the table's end, and 2.6% with its own. None of these was run.
+- **Workers timed out as they connected** 111 times in the long bundles, and 12 times in the docking. Those that were logged came in the boot. The cause was not traced.
+- **The 12.1% is not explained.** Its `saving` was 14% in the first 30 s, when nothing is fetched, and Shardline saw only a third of the total. The load computers spent 30 to 36% of their time in the kernel, against 20 to 24%. So the real workers' processes, which start 160 times too often, probably held up the simulated jobs. But settles also took 124 ms instead of 72, and the build was newer.
+- **A run with states of 20,000 bytes was stopped after five minutes.** Compressed 100 times, it had 53,000 results where the small states had about 64,000. Such a state is a value of one piece, so all were on the bag's shard, whose loop was full at 2,500 puts a second. The real campaign makes 67. Two thirds of that loop went to `deletePieces`, which looks through all of a space's pending changes for each replaced value. That was not mended.
+
+| Lost by real workers, % | Simulated | Script | Python |
+|---|--:|--:|--:|
+| Simulations, 100 times | 3.0 | 4.8 | 7.2 |
+| Simulations, 160 times, in both runs | 5.1, 11.9 | 11.0, 12.5 | 24.9, 32.9 |
+| Steered screen | 3.4 | 4.7 | 2.6 |
+| Bundles | 22.2 | 23.8 | 22.7 |
+| Docking | 5.1 | 4.7 | 5.2 |
+
+Each kind had two to eight machines, so one sick machine shows. Compression multiplies the seconds in which a real worker starts its processes.
+
+### The second audit that failed
+
+Two of the 442,099 simulations resumed from a state that was 0.4 and 0.7 s older than a confirmed one. All results were right, and counted once.
+In both, the confirmation was of a real worker's save at a notice, and was noted **after its machine was off.** The job resumed from the save just before that one.
+
+The benchmark had given up waiting for a job's reply when the power went, and could then take that late reply for the next save's. `TestALateReplyOfARealJobConfirmsNoLaterSave` shows that, and 947996da mends it without touching the audit.
+That it caused these two is inferred. The run with that build passed, with 354,663 resumed runs.
+
+### Real states at real speed
+
+All 20,000 slots each ran one job of 12 min, uncompressed, and saved 2 MB every 5 min. One wave took 30% of the machines, half with notice. The twelve servers had four cores each, none was killed, and the build was 1599838f. The audit passed.
+
+- **`stopped` was 0,** so every state of the notice was stored within its grace. That is about 5.5 GB.
+- Each of the 5,584 preempted slots lost 83 s of work on average, where half an interval on half of them is 75 s. Saving and restoring cost 7 s more, which includes the hand-overs of the end. With a life of two hours, those are 1.15 and 0.1 points.
+- The reported bill was within 0.04 points.
+
+So small states hide about nothing of the simulations' real cost, given enough disks. Six servers were not tried.
+
 ## What stands in the way
 
-- **A machine is paid for until its last job ends.** That is 34 of the 42.5 s that the docking loses, and 26 s would remain with perfect leaving. To lower that, long jobs must start first or save, or machines be smaller.
-- **Workers whose jobs save leave late too.** In the bundles, 840,000 slots were paid for while 49,000 worked, and a few jobs outlasted the run. Trace that first.
-- **The home shard keeps a million jobs, or all of a smaller bag.** Its replicas write at least five times as much as the other servers in the bundles, and nearly everything in the simulations. [Dealing jobs out](../wide/dealing-jobs.md) has not been tried on separate machines.
-- **The simulations lose 5.3% even without `idle` and `saving`:** 2.4 to preemptions, 1.7 to the end and 1.1 to sick machines.
-- **A small save costs 180 µs and 10 KB of writing** over all replicas, where the mark allows about 100 µs.
-- **A bag's last ten seconds bring four times the settles,** and fill the busiest loop.
-- A restart under a full fleet was slow, whether of one server or of all. That, the wave of 12 GB, distant zones and three million slots were not repeated.
+- **A machine is paid for until its last job ends.** That is 32 of the 41 s that the docking loses, and 26 s would remain with perfect leaving. To lower that, long jobs must start first or save, or machines be smaller.
+- **A vanished machine loses half an interval between saves,** which is 1.04 of the simulations' 1.23 points of `killed`. Only the job can save more often.
+- **Sick machines are paid for until the end,** which costs 0.7 to 1.3 points in every campaign.
+- **The home shard keeps a million jobs, or all of a smaller bag.** Three servers did nearly all the simulations' work, and one loop was full at the end of the short bundles. [Dealing jobs out](../wide/dealing-jobs.md) has not been tried on separate machines.
+- **A small save costs 180 µs and 10 KB of writing** over all replicas, where the mark allows about 100 µs. That is also why a whole day of bundles cannot be compressed into half an hour.
+- **A bag's last ten seconds bring four times the settles,** and a boot of ten seconds fills the busiest loop.
+- A restart under a full fleet was slow, whether of one server or of all. That, the wave of 12 GB on six servers, distant zones and three million slots were not repeated.

@@ -210,3 +210,51 @@ This command, which has not been run, asks about a wave of 12 GB. If all is stor
 ```
 shardline bench fleet --nodes 6 --duration 90s --slots 20000 --job-length 1000h --save-every 5m --state-bytes 2000000 --preempt 30 --waves 1 --waves-to 30s --noticed 100 --grace 20s
 ```
+
+## The rehearsal of release 0.6
+
+[The third table](where-the-time-goes.md#the-third-table) has the runs at full size, on separate machines. The marks stand as follows.
+
+| Mark | Result | Verdict |
+|---|---|---|
+| Simulations lose under 5% | 3.0% when compressed 100 times, with small states. With the real rate of bytes and 160 times, 5.2%, and 12.1% in a shorter run. | Met with small states, and missed with those bytes on one shard |
+| Bundles, likewise | 2.7% with 8,000 slots. A million were run for only a part of the day, and would lose 3.6% by calculation. | Not shown at full size |
+| Steered screen, likewise | 3.4% | Met |
+| Docking loses under 2% | 5.1% of 22 min, which makes 1.4% of four hours by calculation | Not shown at full length |
+| The end is within twice the longest job | 0.9 to 1.6 times | Met in all that ended; two runs were cut before they could show it |
+| Copies cost under 1% | At most 0.42% | Met |
+| The reported bill is within one point | Within 0.75, but for −1.1, −2.2 and −3.3 | Missed in three runs, in which the benchmark's own jobs also woke late |
+| Workers exit within 5 s | At most 0.9 s | Met |
+
+### On one machine
+
+The four whole campaigns ran once, side by side on seven to nine of 32 quiet cores each, with 99bc67e3. Each had three nodes, of which one was killed, one machine with a real script worker, and one with Python. All were verified and complete. One worker of the steered screen ended with an error, whose text was not kept.
+
+| Campaign | Slots | Compressed | Lost, % | `end` | `idle` | `killed` | `stopped` | `saving` | `sick` | `overrun` | Gap | Script, % | Python, % |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Simulations, with 4,167 bytes | 10,000 | 480 | 4.48 | 1.04 | 0.46 | 1.23 | 0.11 | 0.50 | 1.06 | 0.04 | −0.68 | 10.0 | 13.6 |
+| Bundles | 8,000 | 240 | 2.67 | 0.68 | 0.42 | 0.48 | 0 | 0.14 | 0.91 | 0.02 | −0.60 | 11.0 | 6.4 |
+| Steered | 5,000 | 40 | 3.38 | 1.39 | 0.65 | 0.06 | 0.01 | 0 | 0.95 | 0.31 | −0.35 | 14.3 | 3.7 |
+| Docking | 5,000 | 40 | 2.17 | 0.32 | 0.34 | 0.05 | 0.01 | 0 | 0.95 | 0.50 | −0.56 | 15.1 | 2.6 |
+
+Two earlier trials on four cores of an overloaded machine passed their audits, but lost 48% and 28%.
+
+### Release 0.5
+
+Its simulations ran with all 20,000 slots, compressed 100 times, on four shared cores. After 83 h of the campaign's time they had finished 59% of the jobs and were slowing down, so they were stopped without an audit. They had lost 68%: 34 points to work that started again, and 33 to idle slots.
+That idling grew over the run. It fits 0.5's rule that a job which has been lost eight times runs alone on its machine, which was not checked. So it is probably no effect of compression, as [was guessed above](#the-three-campaigns).
+
+Its steered screen had lost 67% when it was cut off in the third step. The first step's last 32 jobs took over four hours of the campaign's time, as they would on a hung machine, and the second's end took half an hour. That depends much on luck, and the earlier runs lost 38%.
+
+### What was avoidable
+
+| Suspect | Finding |
+|---|---|
+| `idle`, `saving` and `stopped` | They were compression's. A first job took 45 ms with small states and 35 ms at real speed, and 651 ms only when all the states' bytes went through one shard's log. A notice of 187 ms is shorter than such a save. |
+| `killed` beyond half an interval | It is 0.2 points, and fits a small state's wait for its connection's next round. Rounds four times as often would win about 0.15 by calculation, for up to four times the requests. That was not built, since saves already cost the servers too much. |
+| The reported bill, 2.1 points too high | A worker booked a save when it heard the answer, so a state that was stored as its machine went counted as lost. It now books a save when it sends it, and takes that back at a refusal. Side by side with 3,000 slots at 160 times, the excess of `machines` fell from 1.11 to 0.15 points. |
+| Hung machines, 0.5 points | They would have to be found while the bag is full, which [needs a new mechanism](../workers/leaving-early.md). |
+
+The reported bill is now mostly too low, by the slow machines whose long jobs look healthy.
+
+The audit has become stricter again. Since [bug 2520](../bugs/2520-late-run.md), a run could begin from a replaced state and still count. It now may only if a second copy replaced that state. A real worker does not say whether its run is a copy, so with the switch on, its runs pass for copies.
