@@ -450,7 +450,53 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1684 | Wrong answer | Fixed, and tried by a tester |
 | 1690 | Loss | Fixed, and tried by a tester |
 
-## Promises that changed
+## Release 0.6
+
+### Its targets
+
+Figures are single runs unless their files say otherwise, and the hosts were often contended.
+
+| Target | Result | Verdict |
+|---|---|---|
+| [The simulations](../speed/where-the-time-goes.md#the-third-table) lose under 5% | 3.0% with states of 1 KB. With the bytes a second of real states, 5.2% and 12.1% | **Missed** |
+| The steered screen does | 3.4% | Met |
+| The bundles do | 2.7% with 8,000 slots. A million lost 18 and 22% of short runs, and a day is only calculated, at 3.6% | **Not shown** |
+| The docking loses under 2% of an hour | 5.1% of 22 minutes, with a bug since fixed. No hour was run | **Not shown** |
+| [The end](../workers/leaving-early.md) is within twice the longest job | 1.3 to 1.7 times, with up to 100,000 slots. Two large runs were cut off with one and four jobs left | **Not always met** |
+| Copies cost under 1% | At most 0.7% | Met |
+| Saves of 150 MB/s, and 12 GB in a notice, on six servers | The first was met once. The wave resumed 60% of its jobs on six servers, and was stored in time on twelve | **Missed** |
+| Small saves add under a quarter | 230% | **Missed** |
+| A rolling restart loses under 1 s a slot | 1.65 s | **Missed** |
+| The reported bill is within one point | Three runs were 1.1 to 3.3 points off | **Missed** |
+| Every request ends within 5 s under faults | [No long fault check passed](../checks/long-fault-checks-of-0.6.md) | **Missed** |
+| An overload keeps 90% of the peak | 26 to 73% in two forms, before the last change of the windows | **Missed** |
+| [The rows of speed](../speed/targets-of-speed.md) | `load` and Python's `table` are also up to 11% slower than in 0.5 | **All missed** |
+| [Buckets](../files/buckets.md) reach 80% of the local rate | 67% for backups and CSV | **Missed** |
+| [A backup](../files/continuous-backup.md) sends under 5% after a change of 1% | 1.05%. Its cost to a campaign with 100 million results was not measured | Met in part |
+| [A rate](../jobs/rates.md) is reached to 95% | 99% on calm cores, and 49 to 99% on starved ones | Met in part |
+| [Rate, memory and disk stay level](../checks/ageing.md) for 90 minutes | The rate did. Memory and disk grew, and the fix for the disk has had no long run | **Missed** |
+
+### Its promises that changed
+
+[The changelog](../../CHANGELOG.md#what-you-may-need-to-change) has each change from 0.5, with its upgrade step. One new promise is weaker than was planned: since [2520](../bugs/2520-late-run.md), a run resumes from the save that its job had when its claim took effect, and not when the run began.
+
+### Its last checks
+
+None of them found a loss or a wrong answer that is still open.
+
+| Check | Commit | Outcome |
+|---|---|---|
+| [The long fault checks](../checks/long-fault-checks-of-0.6.md) | Up to b520d498 | **All 13 failed** their bound of 5 s within 245 s. The short form failed often on busy cores. |
+| [A record of requests](../checks/record-of-the-release-0.6.md), by someone who wrote none of the code | Up to 727bed0c | **Three of nine runs failed** that bound, and one crashed its checker. About half of the plan was not run. The last changes, of the windows and of leaving with derived tags, came after it. |
+| The simulation | b520d498 and 2cd555f0 | 1,148 fresh seeds passed, 48 from 9100001 and 1,100 from 9200001. **The aim was 2,000,** and the last fixes of the store and the windows came after them. |
+| [Planted bugs](../checks/planted-bugs-of-0.6.md) | About 727bed0c | **Only 57 of 336 ran.** Five were missed at first, and are caught now. |
+| [The cases of earlier bugs](older-cases.md) | 2ea2cdf1 and a1641405 | All 537 ran, on those two builds. They found the hang 2920. **Six have no verdict,** and five show 88, 89 and 1009. |
+| [The rehearsal](../speed/whole-bill.md#the-rehearsal-of-release-06) | From b520d498 | **One run failed its audit of resumed states** for two of 442,099 jobs. A bug in the benchmark fits that, but the cause is only inferred. |
+| [The ageing run](../checks/ageing.md) | About a1641405 | All 6,125,030 jobs counted once after a restore. A fault check of backups beside it **failed** the bound. |
+| [Upgrades, stored data and installs](release-0.6.md) | Up to 85f56bef | Passed. New clients need all nodes to be upgraded first. |
+| A real GPU | | **Not run,** since none could be had |
+
+## Promises that changed in 0.5
 
 The changelog has each upgrade step.
 
@@ -525,7 +571,7 @@ All of these ran beside other work. Unless a row names its cores, there were abo
 | The 318 cases of earlier bugs | 310 passed. Five show the open bugs 88, 89 and 823, and `work_ends_wrongly` is known to need an edit. Two that time the cluster failed, and passed on quieter cores. |
 | The testers' `mix` and `ferry` workloads | They assume the old rules of groups, and pass once they allow for the new ones. |
 
-## Still to do
+## Left undone in 0.5
 
 - The long checks after the fixes of 1613, 1631, 1680 to 1684 and 1690.
 - Spin models of left-out nodes and of mending values. Six other models were written after their code.
