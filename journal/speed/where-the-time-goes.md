@@ -379,7 +379,7 @@ The two cut runs of this release had one and four jobs left when the machines ha
 - **The bundles end now.** Without real workers their end cost 49 s a slot, against about 175 s in the second table, and half of the machines had left 130 s after the bag was empty. But one loop was 99% busy from second 240 to 440, the slowest 1% of finishes took 128 s, and seven leaving workers gave up waiting for an answer. The saves were ten times as frequent as real ones.
 - **A whole day of bundles would lose about 3.6%, and four hours of docking about 1.4%,** by calculation. That adds the long runs' other causes, 3.0 and 1.0% of the work, to one end. For the bundles that is all 67 s which a slot lost in the short run. With the end in which nobody left, they would lose 6.1%. An hour of docking would lose 1.9% with the table's end, and 2.6% with its own. None of these was run.
 - **Workers timed out as they connected** 111 times in the long bundles, and 12 times in the docking. Those that were logged came in the boot. The cause was not traced.
-- **The 12.1% is not explained.** Its `saving` was 14% in the first 30 s, when nothing is fetched, and Shardline saw only a third of the total. The load computers spent 30 to 36% of their time in the kernel, against 20 to 24%. So the real workers' processes, which start 160 times too often, probably held up the simulated jobs. But settles also took 124 ms instead of 72, and the build was newer.
+- **The 12.1% is not explained.** Its `saving` was 14% in the first 30 s, when nothing is fetched, and Shardline saw only a third of the total. The load computers spent 30 to 36% of their time in the kernel, against 20 to 24%. So the real workers' processes, which start 160 times too often, probably held up the simulated jobs. But settles also took 124 ms instead of 72, and the build was newer. Its new sweep of dead saves is unlikely to be the cause, since that begins only after two minutes, and the servers were about as busy in both runs.
 - **A run with states of 20,000 bytes was stopped after five minutes.** Compressed 100 times, it had 53,000 results where the small states had about 64,000. Such a state is a value of one piece, so all were on the bag's shard, whose loop was full at 2,500 puts a second. The real campaign makes 67. Two thirds of that loop went to `deletePieces`, which looks through all of a space's pending changes for each replaced value. That was not mended.
 
 | Lost by real workers, % | Simulated | Script | Python |
