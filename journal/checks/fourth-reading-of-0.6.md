@@ -43,7 +43,7 @@ Python's test of signs of life holds only that its client stays. Nothing holds t
 
 ## A last reading
 
-Another reader, who also wrote none of it, took the product's changes and the new tests from a1641405 to fe8bcf11, the five tests above, and the seven cases that were amended last. **No loss, wrong answer or dependence on luck was found.**
+Another reader, who also wrote none of it, took the product's changes and the new tests from a1641405 to 9a9afab8, the five tests above, and the seven cases that were amended last. **No loss, wrong answer or dependence on luck was found.**
 
 | What | Verdict |
 |---|---|
@@ -54,6 +54,8 @@ Another reader, who also wrote none of it, took the product's changes and the ne
 | Sweeps behind saves, and a layer's size | They only compact and estimate. A wrong estimate moves the start of a new chain. |
 | Named requests that run on | The shards see only a late cancel. A caller who stops waiting gets `outcome_unknown`, and must repeat the request. |
 | Leaving early, and copies that move on | A job goes back with its last stored save. |
+| Leaving beside derived tags | It uses the rule by which a resume is refused, so no job goes to workers that must refuse it. |
+| [The audit of two resumes](../speed/where-the-time-goes.md#the-second-audit-that-failed) | The benchmark's race was real, and fits both: each confirmation came after its machine's end. In one, the save began at most 40 ms before that end, so it could hardly have been stored and confirmed. The other's times do not decide it. **A lost save is unlikely, but not ruled out.** |
 | The waits for an index, and the windows | They change only how long things take. **The overload benchmark has not run since the windows changed.** |
 
 The sample of 0.6 has leases of an hour, and had been opened only in its first minutes. Its folder and both instants also opened whole on nodes whose calendar was 40 days ahead.
