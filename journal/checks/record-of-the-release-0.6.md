@@ -97,3 +97,26 @@ Early leaving, the freeing of old saves, the backup's estimate, and a `top` that
 **2990 is open.** With `-disks`, the `backup` workload panics when it removes its restored cluster, whose disks are mount points. The checker's README now says so.
 
 **2991 is open.** `backup` blames a command that the checker itself has killed for the files that it leaves. It should report the two minutes as `live`, and ask only that the folder is refused. Someone else should read that change.
+
+## On the final code
+
+Another tester, who wrote none of the code, checked 99b1ec92, which has the last changes. **No record has a loss or a wrong answer, in 790,000 requests. But two of five runs failed:** they broke the bound of 5 s 159 times, and the longest wait was 11.31 s. That is not mended, and no run was repeated.
+
+All had seed 12 and Python callers. Two ran side by side, on eight cores each, while simulations ran on others and the host stole much of the machine. The second checker ran unchanged, in plain and wide spaces. It has no power cuts that drop writes, so run 12 is [the fault check](../../docs/internals/fault-check.md).
+
+| Run | Cluster and workloads | Faults | `st` | Outcome |
+|--:|---|---|--:|---|
+| 10 | Five nodes with TLS: `saves`, `copies`, `resumes`, `leaving`, `tags`, `campaign`, `bag` | `recover-one`, `recover-two`, `recover-cut`, `recover-by-vouch`, `reboot-all` | 34, 42 | Passed: 48,485 requests, stall 1.95 s |
+| 11 | Five replicas: `saves`, `copies`, `leaving`, `lin`, `register`, `bag`, `campaign`, `wake` | `kill`, `ring`, `isolate`, `reboot-all`, `four-return`, `rollback-trap` | 39, 71 | **Failed** `live` 5 times and `check-completed` once: 169,731 requests, stall 5.76 s |
+| 12 | Five nodes: `saves`, `copies`, `campaign`, `bags`, `histories`, `wake` | `power-one`, `power-all`, `recover`, and `overload` twice | 50, 71 | Passed: 72,203 requests, stall 2.16 s. The cuts dropped 58,880 unsynced bytes |
+| 13 | Five nodes with TLS: the basic workloads but `backup` | `freeze`, `ring`, `isolate`, `failovers`, `add-remove` | 41, 68 | **Failed** `live` 154 times: 267,477 requests, stall 11.31 s |
+| 14 | Three nodes: `flood`, for the windows of calls | `kill`, `freeze` | 55, 68 | Passed: 232,607 requests. It judges the account of tuples, and times almost no request |
+
+The second checker missed no forgery. Neither failure was traced.
+
+- In run 11, four updates and finishes of the wide `register` were late after `reboot-all`. One probe in a wide space took 5.39 s with no fault in force. The run also never saw a wide bag of `campaign` with tuples in several parts, so it shows nothing about such a campaign on five replicas.
+- In run 13, all late answers fell in `failovers`, and 139 were in wide spaces. The run's cores were then 92% busy, with 60% stolen.
+
+They fit the open bugs 171 and 641, and a starved machine. These runs cannot tell those causes apart, nor rule out the new windows of calls. So the bound of 5 s is not shown to hold on the final code.
+
+Keyed spaces in the second checker, backups, upgrades, full disks and the other faults did not run. The workers of `leaving` are Go loops, so leaving beside a Python worker's derived tag, the very case of b74c41a3, was not tried.
