@@ -490,7 +490,7 @@ None of them found a loss or a wrong answer that is still open.
 | [A record of requests](../checks/record-of-the-release-0.6.md), by someone who wrote none of the code | Up to 727bed0c | **Three of nine runs failed** that bound, and one crashed its checker. About half of the plan was not run. The last changes, of the windows and of leaving with derived tags, came after it. |
 | The simulation | b520d498 and 2cd555f0 | 1,148 fresh seeds passed, 48 from 9100001 and 1,100 from 9200001. **The aim was 2,000,** and the last fixes of the store and the windows came after them. |
 | [Planted bugs](../checks/planted-bugs-of-0.6.md) | About 727bed0c | **Only 57 of 336 ran.** Five were missed at first, and are caught now. |
-| [The cases of earlier bugs](older-cases.md) | 2ea2cdf1 and a1641405 | All 537 ran, on those two builds. They found the hang 2920. **Six have no verdict,** and five show 88, 89 and 1009. |
+| [The cases of earlier bugs](older-cases.md) | 2ea2cdf1 and a1641405 | All 537 ran, on those two builds. They found the hang 2920. **Four have no verdict,** two passed only on a third run with more cores, and five show 88, 89 and 1009. |
 | [The rehearsal](../speed/whole-bill.md#the-rehearsal-of-release-06) | From b520d498 | **One run failed its audit of resumed states** for two of 442,099 jobs. A bug in the benchmark fits that, but the cause is only inferred. |
 | [The ageing run](../checks/ageing.md) | About a1641405 | All 6,125,030 jobs counted once after a restore. A fault check of backups beside it **failed** the bound. |
 | [Upgrades, stored data and installs](release-0.6.md) | Up to 85f56bef | Passed. New clients need all nodes to be upgraded first. |

@@ -39,9 +39,11 @@ Section E has no scripts. Seven of the eight [tests of its fixes](../bugs/1851-d
 | `open_waiters_fill_memory` | Its takes had no ID. With IDs, memory stayed in bounds and every take was answered, but in 46 s against 10 s, with 22 unplanned elections. On 0.5 a third were answered in 120 s. |
 | `many_claims_cause_endless_elections` | Twice its claims took longer to make than their leases lasted, and so they did on 0.5. There was no election. |
 | `open_pattern_over_ids` | `cancel` removed 16,000 tuples a second against 20,000. A second run failed too. |
-| `jobs_with_values_deadlock` | 250,447 of 300,000 puts were done at its limit of 300 s, and none in the last 14 s. **That is the second run to end in a pause,** so run this first. |
+| `jobs_with_values_deadlock` | 250,447 of 300,000 puts were done at its limit of 300 s, and none in the last 14 s. That was the second run to end in a pause. |
 | `read_fills_disk` | Its reads used none of the reserve. Cancelling 115 million tuples did not end in time. |
 | `old_priorities_cause_elections` | It was still filling its spaces after 420 s. |
+
+Two of those ran once more at 99b1ec92, with six cores each in place of three shared ones, and passed. `jobs_with_values_deadlock` ended all its jobs, and `open_pattern_over_ids` cancelled 43,563 tuples a second. Four have no verdict.
 
 ## The first run
 

@@ -43,6 +43,6 @@ The sample showed that the manual was wrong in one place: values that a save kee
 
 ## A real GPU
 
-**None could be had, so the manual still calls GPUs untried.** Five requests between 08:53 and 09:46 each found no machine.
+**None could be had, so the manual still calls GPUs untried.** Seven requests over two hours each found no machine.
 
 The trial ran only with NumPy in place of PyTorch. A script under `work --gpus 0` and a function under `gpus=[0]` each computed a chain of matrix products, got notice at step 7, were killed at step 24, resumed both times, and gave the exact answer. That says nothing of a device's memory or errors.
