@@ -487,8 +487,10 @@ None of them found a loss or a wrong answer that is still open.
 | Check | Commit | Outcome |
 |---|---|---|
 | [The long fault checks](../checks/long-fault-checks-of-0.6.md) | Up to b520d498 | **All 13 failed** their bound of 5 s within 245 s. The short form failed often on busy cores. |
-| [A record of requests](../checks/record-of-the-release-0.6.md), by someone who wrote none of the code | Up to 727bed0c | **Three of nine runs failed** that bound, and one crashed its checker. About half of the plan was not run. The last changes, of the windows and of leaving with derived tags, came after it. |
-| The simulation | b520d498 and 2cd555f0 | 1,148 fresh seeds passed, 48 from 9100001 and 1,100 from 9200001. **The aim was 2,000,** and the last fixes of the store and the windows came after them. |
+| [A record of requests](../checks/record-of-the-release-0.6.md), by someone who wrote none of the code | Up to 727bed0c | **Three of nine runs failed** that bound, and one crashed its checker. About half of the plan was not run. |
+| [Another, on the final code](../checks/record-of-the-release-0.6.md#on-the-final-code) | 99b1ec92 | **Two of five runs failed** that bound, by up to 11.3 s, while the host stole up to 60%. The late change of the windows is not ruled out as a cause. One of them also never widened its bag. |
+| `.ci/run`, uncached | b8c9f848, which has the final code | Passed, in 31 minutes beside other checks |
+| The simulation | b520d498, 2cd555f0 and 99b1ec92 | 1,498 fresh seeds passed: 48 from 9100001, 1,100 from 9200001, and 350 from 9300001. **The aim was 2,000,** and only the last 350 had the final code. |
 | [Planted bugs](../checks/planted-bugs-of-0.6.md) | About 727bed0c | **Only 57 of 336 ran.** Five were missed at first, and are caught now. |
 | [The cases of earlier bugs](older-cases.md) | 2ea2cdf1 and a1641405 | All 537 ran, on those two builds. They found the hang 2920. **Four have no verdict,** two passed only on a third run with more cores, and five show 88, 89 and 1009. |
 | [The rehearsal](../speed/whole-bill.md#the-rehearsal-of-release-06) | From b520d498 | **One run failed its audit of resumed states** for two of 442,099 jobs. A bug in the benchmark fits that, but the cause is only inferred. |
