@@ -461,18 +461,26 @@ func TestFinishManyIsAllOrNothing(t *testing.T) {
 }
 
 func TestAWorkerKeepsItsJobsWhileItsConnectionsAreClosed(t *testing.T) {
+	workThroughSixCuts(t, plenty, ahead)
+}
+
+func TestALoneSlotKeepsItsJobsWhileItsConnectionsAreClosed(t *testing.T) {
+	workThroughSixCuts(t, 120)
+}
+
+func workThroughSixCuts(t *testing.T, jobs int, options ...sl.Option) {
 	s := newSpace(t, nil)
-	require.NoError(t, s.OutMany(s.ctx, manyJobs(plenty)))
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(jobs)))
 	remote, balancer := s.mortal()
 	runs := 0
 	require.NoError(t, remote.Work(s.ctx, intJobs, func(_ context.Context, job sl.Tuple) (sl.Effects, error) {
 		runs++
-		if runs%500 == 250 {
+		if runs%(jobs/6) == jobs/12 {
 			balancer.cut()
 			balancer.mend()
 		}
 		return effectsOf(job), nil
-	}, sl.UntilDone()))
-	require.Equal(t, plenty, runs)
-	s.requireDoneOnce(plenty)
+	}, append(options, sl.UntilDone())...))
+	require.Equal(t, jobs, runs)
+	s.requireDoneOnce(jobs)
 }

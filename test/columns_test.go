@@ -124,7 +124,15 @@ func TestALostTakeOfColumnsIsPutBack(t *testing.T) {
 }
 
 func TestJoinedFinishesCountOnceBesideALostAndARefusedOne(t *testing.T) {
-	const jobs, lost, refused, winner = 3000, 1000, 2000, 2500
+	finishBesideALostAndARefusedOne(t, 3000, ahead)
+}
+
+func TestALoneSlotsFinishesCountOnceBesideALostAndARefusedOne(t *testing.T) {
+	finishBesideALostAndARefusedOne(t, 120)
+}
+
+func finishBesideALostAndARefusedOne(t *testing.T, jobs int, options ...sl.Option) {
+	lost, refused, winner := jobs/3, jobs*2/3, jobs*5/6
 	s, best := newSpace(t, nil), sl.Pattern{"best", sl.Int}
 	require.NoError(t, s.OutMany(s.ctx, manyJobs(jobs)))
 	other := s.another()
@@ -142,7 +150,7 @@ func TestJoinedFinishesCountOnceBesideALostAndARefusedOne(t *testing.T) {
 			mine[1] = 0.5
 		}
 		return sl.Effects{Outs: scores(id, id+1), Updates: []sl.Update{sl.KeepMax(best, 1, mine).OrCreate(sl.Tuple{"best", -1})}}, err
-	}, sl.WithTries(2), sl.UntilDone()), sl.ErrParked)
+	}, append(options, sl.WithTries(2), sl.UntilDone())...), sl.ErrParked)
 
 	s.requireCounts(intJobs, sl.Counts{Parked: 1})
 	require.Equal(t, []sl.Tuple{{"best", int64(winner)}}, s.scan(best))

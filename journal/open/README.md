@@ -490,6 +490,7 @@ None of them found a loss or a wrong answer that is still open.
 | [A record of requests](../checks/record-of-the-release-0.6.md), by someone who wrote none of the code | Up to 727bed0c | **Three of nine runs failed** that bound, and one crashed its checker. About half of the plan was not run. |
 | [Another, on the final code](../checks/record-of-the-release-0.6.md#on-the-final-code) | 99b1ec92 | **Two of five runs failed** that bound, by up to 11.3 s, while the host stole up to 60%. The late change of the windows is not ruled out as a cause. One of them also never widened its bag. |
 | `.ci/run`, uncached | b8c9f848, which has the final code | Passed, in 31 minutes beside other checks |
+| The same again | d4c050f0 | **Two tests reached their limit of 60 s** while the host stole up to half of the cores, so the fault checks were skipped. Each made 3,000 commits in a row, since a lone slot now stores first. They work ahead again, as in 0.5, and smaller twins keep the lone slot. Starvation is the inferred cause, and no whole run came after that. |
 | The simulation | b520d498, 2cd555f0 and 99b1ec92 | 1,498 fresh seeds passed: 48 from 9100001, 1,100 from 9200001, and 350 from 9300001. **The aim was 2,000,** and only the last 350 had the final code. |
 | [Planted bugs](../checks/planted-bugs-of-0.6.md) | About 727bed0c | **Only 57 of 336 ran.** Five were missed at first, and are caught now. |
 | [The cases of earlier bugs](older-cases.md) | 2ea2cdf1 and a1641405 | All 537 ran, on those two builds. They found the hang 2920. **Four have no verdict,** two passed only on a third run with more cores, and five show 88, 89 and 1009. |
