@@ -17,12 +17,14 @@ const (
 	Version4 = 4
 	// Version5 is what release 0.5 follows.
 	Version5 = 5
-	// Version6 is what release 0.6 follows. docs/internals/formats.md lists what each version adds.
+	// Version6 is what release 0.6 follows.
 	Version6 = 6
+	// Version7 is what release 0.7 follows. docs/internals/formats.md lists what each version adds.
+	Version7 = 7
 	// OldestVersion is the lowest cluster version at which this build serves. It raises older data to that as it opens them.
 	OldestVersion = Version5
 	// LatestVersion is the highest cluster version that this build can follow.
-	LatestVersion = Version6
+	LatestVersion = Version7
 )
 
 // ErrNeedsUpgrade refuses a feature of version 6 while the cluster has version 5.
