@@ -226,16 +226,12 @@ func TestWhateverEndsAJobDeletesItsSaveAndTheValuesThatItKept(t *testing.T) {
 	})
 }
 
-func TestAStateThatKillsItsJobIsDroppedBeforeTheLastTry(t *testing.T) {
+func TestAStateThatKillsItsJobStaysUntilItIsRequeuedAfresh(t *testing.T) {
 	smallAndLarge(t, func(t *testing.T, s *saver, size int) {
 		state, lease, fail := randomState(size), wire.Lease{Tries: 3}, wire.Request{Op: wire.OpFail}
 		s.begin(lease).saves(state).end(fail)
 		s.begin(lease).resumes(state).end(fail)
-		last := s.begin(lease)
-		require.Nil(t, last.note.Saved)
-		s.awaitBytes(100)
-
-		last.saves(state).end(fail)
+		s.begin(lease).resumes(state).end(fail)
 		_, err := s.RequeueAfresh(s.ctx, anyJob)
 		require.NoError(t, err)
 		require.Nil(t, s.begin(lease).note.Saved)
@@ -292,12 +288,20 @@ func TestAJobThatSavesAndThenKillsItsWorkerIsParked(t *testing.T) {
 	}
 }
 
-func TestAStateThatKillsItsJobIsDroppedThoughEachRunSavesItAgain(t *testing.T) {
+func TestAStateThatKillsItsJobIsParkedWithItAndTheErrorSaysWhatToDo(t *testing.T) {
 	smallAndLarge(t, func(t *testing.T, s *saver, size int) {
 		state, lease, fail := randomState(size), wire.Lease{Tries: 3}, wire.Request{Op: wire.OpFail}
 		s.begin(lease).saves(state).end(fail)
 		s.begin(lease).resumes(state).saves(state).end(fail)
-		require.Nil(t, s.begin(lease).note.Saved)
+		s.begin(lease).resumes(state).saves(state).end(fail)
+		for job, err := range s.ScanParked(s.ctx, anyJob) {
+			require.NoError(t, err)
+			require.Contains(t, job.Error, "requeue --afresh")
+		}
+		requeued, err := s.Requeue(s.ctx, anyJob)
+		require.NoError(t, err)
+		require.Equal(t, 1, requeued)
+		s.begin(lease).resumes(state)
 	})
 }
 

@@ -36,7 +36,7 @@ func (l *lineage) embodies(later, earlier Mark) bool {
 // isAncestor reports whether a state was reached through some state of an earlier run.
 func (l *lineage) isAncestor(run int64, m Mark) bool { return l.embodies(m, Mark{Run: run}) }
 
-// checkSaves judges the workloads `saves` and `copies`. No job of theirs comes near its last try, so none may step back.
+// checkSaves judges the workloads `saves` and `copies`.
 func checkSaves(record []*Ev, hasCopies bool) (v verdict) {
 	jobs, results, values := map[int64]*lineage{}, map[int64][]int64{}, map[string]bool{}
 	var quiet T

@@ -162,21 +162,13 @@ const noID = "none"
 
 // progress is one way in which a job may stand. There are several after a save whose answer leaves open whether it was stored.
 type progress struct {
-	state          Mark
-	fails, deaths  int
-	hasSaved       bool // under the present claim
-	hasStartedOver bool
+	state         Mark
+	fails, deaths int
+	hasSaved      bool // under the present claim
 }
 
 // after gives the ways in which the job may stand after an event. It gives none, and the broken promise, if the event does not fit.
 func (p progress) after(e *Ev) (ways []progress, promise string) {
-	// lastTry drops the state if a run that resumed has failed without saving, and has left the job one try. That happens once.
-	lastTry := func(p progress) progress {
-		if p.state != (Mark{}) && !p.hasSaved && !p.hasStartedOver && p.fails+p.deaths == resumeTries-1 {
-			p.state, p.hasStartedOver = Mark{}, true
-		}
-		return p
-	}
 	switch op := e.Q.Op; {
 	case op == "out", op == "requeue" && e.Q.Afresh:
 		p = progress{}
@@ -193,17 +185,15 @@ func (p progress) after(e *Ev) (ways []progress, promise string) {
 	case op == "inp" && (e.ok() != (p.state == Mark{}) || e.ok() != (len(e.A.Tuples) == 1)):
 		return nil, "take-spares-save"
 	case op == "save" && e.Tag == "":
-		stored := progress{state: e.Q.Mark, fails: p.fails, hasSaved: true, hasStartedOver: p.hasStartedOver}
+		stored := progress{state: e.Q.Mark, fails: p.fails, hasSaved: true}
 		if !e.ok() { // An earlier try may have been stored before the claim ran out.
 			return []progress{p, stored}, ""
 		}
 		p = stored
 	case op == "fail":
 		p.fails++
-		p = lastTry(p)
 	case op == "lapse" && !p.hasSaved:
 		p.deaths++
-		return []progress{p, lastTry(p)}, "" // The manual leaves open whether such a run has failed.
 	}
 	return []progress{p}, ""
 }

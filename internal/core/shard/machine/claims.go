@@ -188,6 +188,9 @@ func (m *Machine) expire(charged, orphans []uint64) {
 	}
 }
 
+// stateMayBeCause ends the error of a job that is parked with a state from which its last run did not advance.
+const stateMayBeCause = "\nthe job keeps its saved progress; if that is what makes it fail, 'parked requeue --afresh' starts it over"
+
 // fail counts a failed try and reports whether that parked the job.
 func (m *Machine) fail(claim *Claim, reason string, delayMillis uint64) (parked bool) {
 	return m.failTry(claim, reason, delayMillis, cmp.Or(claim.Lease().Tries, limits.DefaultTries))
@@ -205,10 +208,13 @@ func (m *Machine) failTry(claim *Claim, reason string, delayMillis uint64, tries
 	note.Failures++
 	if note.Failures >= tries || m.isOutOfTries(claim) {
 		note.Error = reason // only a parked job's error is ever shown
+		if m.Version() >= wire.Version7 && note.Saved != nil && !claim.hasAdvanced() {
+			note.Error += stateMayBeCause
+		}
 		return m.park(claim, note)
 	}
-	// The state may be what kills the job. It goes only once, since the saves of a run from the start take back deaths.
-	if note.Failures+1 == tries && note.Saved != nil && !claim.hasAdvanced() && !note.HasStartedOver {
+	// Release 0.6 drops the state once, before the last try.
+	if m.Version() < wire.Version7 && note.Failures+1 == tries && note.Saved != nil && !claim.hasAdvanced() && !note.HasStartedOver {
 		m.endCopyOf(claim)
 		note.Saved, note.HasStartedOver = nil, true
 	}
