@@ -5,7 +5,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +17,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/tools/localcluster"
 )
 
 // The server's only keys, and its only bucket.
@@ -49,17 +51,12 @@ func Start(t *testing.T) *Server {
 		"-filer.localSocket=" + dir + "/f", "-s3", "-s3.config=" + keys, "-s3.localSocket=" + dir + "/s", "-s3.port.iceberg=0",
 	}
 	s := &Server{}
-	var held []net.Listener
 	for _, service := range []string{"master", "volume", "filer", "s3"} {
 		for _, flag := range []string{"port.grpc", "port"} {
-			free, err := net.Listen("tcp", "127.0.0.1:0")
+			s.addr, err = localcluster.FreeAddr() // The last is that of S3.
 			require.NoError(t, err)
-			held, s.addr = append(held, free), free.Addr().String() // The last is that of S3.
-			args = append(args, fmt.Sprintf("-%s.%s=%d", service, flag, free.Addr().(*net.TCPAddr).Port))
+			args = append(args, fmt.Sprintf("-%s.%s=%d", service, flag, netip.MustParseAddrPort(s.addr).Port()))
 		}
-	}
-	for _, free := range held {
-		require.NoError(t, free.Close())
 	}
 	log, err := os.Create(filepath.Join(dir, "log"))
 	require.NoError(t, err)

@@ -50,6 +50,7 @@ type Rig struct {
 	ctx    context.Context
 	stalls *verdict.Stalls
 	random *rand.Rand
+	subnet subnet
 	// hosts has one more than there are members, for nodes that join or move, and then those that only growAndShrink uses.
 	hosts   []*host
 	clients []netip.Addr
@@ -66,14 +67,15 @@ type host struct {
 // Start returns a cluster that is whole.
 func Start(ctx context.Context, c Config, v *verdict.Verdict, stalls *verdict.Stalls) (*Rig, error) {
 	r := &Rig{Config: c, Verdict: v, Network: network.New(), ctx: ctx, stalls: stalls, random: rand.New(rand.NewPCG(c.Seed, 0))}
-	// Not from the seed, so that runs with one seed can share a machine.
-	subnet := [2]byte{byte(1 + rand.IntN(254)), byte(rand.IntN(256))}
-	ip := func(last int) netip.Addr { return netip.AddrFrom4([4]byte{127, subnet[0], subnet[1], byte(last)}) }
+	var err error
+	// A random start keeps a rig away from the last connections of one that has just ended.
+	if r.subnet, err = reserveSubnet(rand.IntN(subnets)); err != nil {
+		return nil, err
+	}
+	ip := r.subnet.host
 	r.clients = []netip.Addr{ip(201), ip(202), netip.MustParseAddr("127.0.0.1")} // the last is the worker processes'
 	for i := range c.Nodes + addedNodes {
-		const listenPort = 7399
 		h := &host{ip: ip(1 + i), listen: netip.AddrPortFrom(ip(1+i), listenPort).String()}
-		var err error
 		if h.advertised, err = r.Network.Proxy(h.ip, h.listen); err != nil {
 			r.Close()
 			return nil, err
@@ -100,6 +102,7 @@ func (r *Rig) Close() {
 		n.Kill()
 	}
 	r.Network.Close()
+	r.subnet.release()
 }
 
 // Addrs returns every address that a node has or may keep. Clients learn of any other from the cluster.
