@@ -50,7 +50,7 @@ func TestANewClusterHasTheLatestVersionAndRefusesOldNodes(t *testing.T) {
 	require.Len(t, r.status(r.nodes[0]).Nodes, 3)
 
 	r.nodes[1].runProgram(wire.OldestVersion)
-	require.ErrorContains(t, r.nodes[1].err, "has format 6")
+	require.ErrorContains(t, r.nodes[1].err, "has format 7")
 }
 
 func TestAClusterFoundedWithAnOldNodeStartsAtItsVersion(t *testing.T) {
