@@ -78,7 +78,8 @@ func (disk) Lock(path string) (release func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	release = func() { _ = folder.Close() }
+	// A child that is just being started shares the descriptor, so closing it might leave the lock.
+	release = func() { _, _ = syscall.Flock(int(folder.Fd()), syscall.LOCK_UN), folder.Close() }
 	// Some network file systems lock no folders, so only a lock that is taken counts.
 	if errors.Is(syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
 		release()
