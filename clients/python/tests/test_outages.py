@@ -83,6 +83,7 @@ def test_errors_are_sorted_as_the_shared_table_says():
         error = errors.from_code(row["code"], "")
         found = [name for name, kinds in reactions.items() if isinstance(error, kinds)]
         assert (found or ["ends"]) == [row["loop"]], row
+        assert isinstance(error, retry.TROUBLES) == row.get("trouble", False), row
     codes = {kind.code for kind in errors.Refused.__subclasses__()} - {"closed"}
     assert codes <= {row["code"] for row in table}
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/sys/pace"
 )
@@ -25,16 +24,18 @@ const (
 	waits
 )
 
+// reactions has the errors that are not the cluster's trouble, for which a loop always waits.
 var reactions = map[errcode.Code]reaction{
-	errcode.Overloaded: waits, errcode.DiskFull: waits, errcode.Unavailable: waits,
-	errcode.OutcomeUnknown: waits, errcode.Timeout: waits, errcode.ScanLost: waits, errcode.WrongTag: waits,
+	errcode.Timeout: waits, errcode.WrongTag: waits,
 	errcode.ClaimLost: dropsJob, errcode.NoSpace: dropsJob,
 	errcode.Invalid: failsJob, errcode.TooLarge: failsJob, errcode.Overflow: failsJob, errcode.NoValue: failsJob,
 }
 
 func reactionTo(err error) reaction {
-	// A closed client's error has the code of an outage.
-	if known, ok := errors.AsType[*errcode.Error](err); ok && known != session.ErrClosed {
+	if errcode.IsTrouble(err) {
+		return waits
+	}
+	if known, ok := errors.AsType[*errcode.Error](err); ok {
 		return reactions[known.Code]
 	}
 	return ends
@@ -55,9 +56,4 @@ func (l *loop) insist(ctx context.Context, request func() error) error {
 			return err
 		}
 	}
-}
-
-// isClustersTrouble reports whether a handler's error is the cluster's fault. A time-out of the handler's own is not.
-func isClustersTrouble(err error) bool {
-	return reactionTo(err) == waits && !errcode.Is(err, errcode.Timeout) && !errcode.Is(err, errcode.WrongTag)
 }

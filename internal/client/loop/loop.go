@@ -594,5 +594,5 @@ func (l *loop) isChargeable(cause error) bool {
 	_, excused := errors.AsType[excusedError](cause)
 	_, interrupted := errors.AsType[Interruption](cause)
 	return !aborted && !excused && !interrupted && !wasStoppedForLoss(cause) && !errors.Is(cause, ErrNotStarted) &&
-		l.working.Err() == nil && !isClustersTrouble(cause) && !IsLater(cause)
+		l.working.Err() == nil && !errcode.IsTrouble(cause) && !IsLater(cause)
 }

@@ -22,8 +22,7 @@ func (s *Session) MayHoldAbandoned(pattern []byte) bool {
 
 // leavesClaimHeld reports whether r is a release that may not have run, but may succeed later.
 func leavesClaimHeld(r *wire.Request, code errcode.Code) bool {
-	return r.Op == wire.OpRelease &&
-		(code == errcode.Overloaded || code == errcode.DiskFull || code == errcode.Unavailable || code == errcode.OutcomeUnknown)
+	return r.Op == wire.OpRelease && code.IsTrouble()
 }
 
 // releaseAgain repeats a release that has no caller to do so. The connection would otherwise hold its job forever.

@@ -38,7 +38,7 @@ const settleWait = time.Second
 const firstDialWait = 10 * time.Second
 
 // ErrClosed is the cause of errors after Close.
-var ErrClosed = errcode.New(errcode.Unavailable, "the client is closed")
+var ErrClosed = errcode.ErrClosed
 
 // Session is one client of one cluster. It is safe for concurrent use.
 type Session struct {

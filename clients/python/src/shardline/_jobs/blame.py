@@ -6,10 +6,9 @@ import signal
 
 from .._transport import wire
 from .._transport.reasons import CAUSE_BYTES, clip, with_host
-from ..errors import Closed, DiskFull, LoopError, OutcomeUnknown, Overloaded, Unavailable
+from .._transport.retry import TROUBLES as TROUBLES
+from ..errors import Closed, LoopError
 
-# The cluster's own troubles, which must not park a good job.
-TROUBLES = (DiskFull, OutcomeUnknown, Overloaded, Unavailable)
 # The statuses with which a signal handler usually exits.
 _CLEAN_EXITS = (None, 0, *(128 + number for number in (signal.SIGINT, signal.SIGTERM)))
 

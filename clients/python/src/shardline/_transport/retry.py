@@ -31,9 +31,11 @@ from ..errors import (
 )
 from .call import Call, Steps, T
 
+# The cluster's own troubles, which cost a job no try and end no worker.
+TROUBLES = (DiskFull, OutcomeUnknown, Overloaded, ScanLost, Unavailable)
 # Repeating is safe even if the request has run: a claim ends only once, and one that nobody has
 # runs out.
-WAITS = (DiskFull, OutcomeUnknown, Overloaded, ScanLost, Timeout, Unavailable, WrongTag)
+WAITS = (*TROUBLES, Timeout, WrongTag)
 DROPS_JOB = (ClaimLost, NoSpace)
 FAILS_JOB = (Invalid, NoValue, Overflow, TooLarge)
 
