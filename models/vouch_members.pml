@@ -13,8 +13,7 @@
  * next change, a majority is one of the old voters and one of the new. That change removes either of the two.
  * With GROW, as in a restore, only replica 1 votes at first, and 0 and 2 join it in one such change.
  * With N=5 and RESIZE=5, the two LEAVERS are learners that get their votes one by one, and with RESIZE=3 they are
- * voters that go. With N=6 and JOINT, five voters swap one. Only one disk is bad, so every answer is honest, whether or
- * not its sender has rebooted. Three answers beside its own are therefore the rule for five voters after a power cut.
+ * voters that go. With N=6 and JOINT, five voters swap one.
  *
  * Checked: no term has two leaders, every leader has every entry that is committed in an
  * earlier term, and no replica that lacks one could be elected. With OUTLIVES, the two replicas in that

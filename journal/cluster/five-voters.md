@@ -53,3 +53,7 @@ The searches with two terms need `MEMORY_MB=20000` and a quarter of an hour. Wit
 ## The default
 
 It is still three. Five replicas are where [171](../open/171-five-replicas-break-the-bound.md) fails most, and both sizes have yet to be measured on the fleet.
+
+## The timer was removed
+
+A tester lost confirmed writes by the one case that the rule of 30 s gave up: [bug 3130](../bugs/3130-timer-decides-whether-a-write-survives.md). Four of five wait for the fifth or the operator again.

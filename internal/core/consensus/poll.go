@@ -23,8 +23,6 @@ type answer struct {
 	token, term uint64
 	// sound is set if the sender has its replica and is not in doubt.
 	sound bool
-	// onlyRebooted is set if it is in doubt, and knows of no harm to its disk.
-	onlyRebooted bool
 	// led is set if it has a leader, and electing if it has none but reaches a majority without the asker.
 	led, electing bool
 	// last is a voter's last entry, or a learner's last committed one.

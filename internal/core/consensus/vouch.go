@@ -4,11 +4,9 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/wal"
 )
 
@@ -24,9 +22,7 @@ import (
 // But after a promotion, joint or not, a majority of the voters before it does, since that meets every majority of
 // both. So a move survives the loss of the old or the new voter together with the other's reboot.
 //
-// From five voters on, the rule also does without one that has been silent for goneTicks, unless another's disk is known to be bad.
-// Then a cluster returns from a power cut that one machine has not survived. Every majority has two of the other voters
-// of five, so that allows for one further disk that has gone back unseen, or for two of seven.
+// No length of silence stands for an answer, since the silent voter may be only cut off, and hold the one sound copy.
 //
 // Whoever holds a forgotten promise may still be completing its majority, after the rest
 // have answered. Its own answer covers that, unless it is silent, has been removed, or has
@@ -61,10 +57,6 @@ const (
 	// fenceTicks is how long to wait for a silent voter on a reachable node, since a
 	// fence costs an election.
 	fenceTicks = 50
-	// goneTicks is how long a machine has to boot before the others may go on without its answer.
-	goneTicks = int(30 * time.Second / env.TickInterval)
-	// spareVoters is the fewest that can do so.
-	spareVoters = 5
 	// oneBadDiskVoters is the most voters among which no second disk may go back in time.
 	oneBadDiskVoters = 3
 )
@@ -75,8 +67,6 @@ type vouching struct {
 	fence uint64
 	// memberships are the newest one committed, and then those in some log after it.
 	memberships []Membership
-	// silentSince has the host's tick at each replica's last answer in any round, or else at the first ask of it.
-	silentSince map[uint64]int
 	ticks       int
 	// disputed is set if the answers were enough, but showed a dispute.
 	disputed bool
@@ -125,7 +115,7 @@ func (r *replica) takesOperatorsWord() bool {
 }
 
 func (r *replica) newVouching() *vouching {
-	return &vouching{poll: poll{r: r}, memberships: r.knownMemberships(), silentSince: map[uint64]int{}}
+	return &vouching{poll: poll{r: r}, memberships: r.knownMemberships()}
 }
 
 // isKnownOlder reports whether the disk has surely gone back in time, is damaged, or is a superseded copy.
@@ -188,9 +178,6 @@ func (v *vouching) ask() {
 		committed := !m.Learner || m.ID <= v.memberships[0].Index
 		if committed && !slices.Contains(asked, m.ID) {
 			asked = append(asked, m.ID)
-			if _, wasAsked := v.silentSince[m.ID]; !wasAsked {
-				v.silentSince[m.ID] = r.host.ticks
-			}
 			v.sendAsk(m, v.fence)
 		}
 	}
@@ -202,13 +189,6 @@ func (v *vouching) tick() {
 		v.ask()
 		v.decide()
 	}
-}
-
-// toldMembership is one in an answer. The first also says whether the sender is in doubt only because it has rebooted.
-// Release 0.5 never says so, and ignores it.
-type toldMembership struct {
-	Membership
-	OnlyRebooted bool `json:"only_rebooted,omitempty"`
 }
 
 // answer tells a replica in doubt how far this one has got. It waits until that is
@@ -242,11 +222,7 @@ func (r *replica) answer(to NodeID, ask *message) {
 	}
 	reply.logTerm, reply.index = last.term, last.index
 	reply.past = r.past(to).encode()
-	told := make([]toldMembership, len(known))
-	for i := range known {
-		told[i] = toldMembership{known[i], i == 0 && r.state.Doubt != trusted && !r.isKnownOlder()}
-	}
-	reply.body, _ = json.Marshal(told) // It holds only numbers and booleans.
+	reply.body, _ = json.Marshal(known) // It holds only numbers and booleans.
 	r.host.whenDurable(max(r.written, r.host.starts.written), func() { r.host.send(to, reply) })
 }
 
@@ -262,17 +238,13 @@ func (v *vouching) receive(from NodeID, m *message, p past) {
 		return
 	}
 	a := readAnswer(from, m, p)
-	var told []toldMembership
-	if len(m.body) > 0 && json.Unmarshal(m.body, &told) != nil {
+	if len(m.body) > 0 && json.Unmarshal(m.body, &a.memberships) != nil {
 		return
-	}
-	for _, t := range told {
-		a.memberships, a.onlyRebooted = append(a.memberships, t.Membership), a.onlyRebooted || t.OnlyRebooted
 	}
 	if LossBetween(a.last.term, v.r.commitTerm()) {
 		a.memberships = nil // They are older than this replica's, or of the lost time.
 	}
-	v.answers[m.from], v.silentSince[m.from] = a, v.r.host.ticks
+	v.answers[m.from] = a
 	if h := v.r.host; h.starts.ancestry.lacks(a.witnessed[h.config.Self]) && !h.beginMending() {
 		return
 	}
@@ -321,21 +293,6 @@ func (v *vouching) silent(m Member) bool {
 	return !answered && m.ID != v.r.id
 }
 
-// isGone reports whether m has been silent for goneTicks. One that is only the slowest of a round is not.
-func (v *vouching) isGone(m Member) bool {
-	since, wasAsked := v.silentSince[m.ID]
-	return v.silent(m) && wasAsked && v.r.host.ticks-since >= goneTicks
-}
-
-// isMissing reports whether m is silent, or its disk is known to be bad.
-func (v *vouching) isMissing(m Member) bool {
-	if m.ID == v.r.id {
-		return v.r.isKnownOlder()
-	}
-	a := v.answers[m.ID]
-	return !a.sound && !a.onlyRebooted
-}
-
 // weigh reports whether the answers are enough for one membership, and whether they
 // count only after a fence.
 func (v *vouching) weigh(membership Membership) (enough, needsFence bool) {
@@ -344,8 +301,7 @@ func (v *vouching) weigh(membership Membership) (enough, needsFence bool) {
 	sound := membership.countVoters(func(m Member) bool { return v.answers[m.ID].sound })
 	votedBefore := func(m Member) bool { return m.ID != membership.Promoted && !m.Incoming }
 	soundBefore := membership.countVoters(func(m Member) bool { return v.answers[m.ID].sound && votedBefore(m) })
-	enough = silent == 0 || sound > voters/2 || soundBefore > membership.countVoters(votedBefore)/2 ||
-		voters >= spareVoters && membership.countVoters(v.isMissing) == 1 && membership.countVoters(v.isGone) == 1
+	enough = silent == 0 || sound > voters/2 || soundBefore > membership.countVoters(votedBefore)/2
 	switch {
 	case !membership.votes(r.id):
 		return enough, false

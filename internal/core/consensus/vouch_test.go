@@ -78,11 +78,10 @@ func TestAWholeClusterReturnsAfterAPowerCut(t *testing.T) {
 	}
 }
 
-// Nothing tells them from four of which two have gone back in time, so they first give the fifth time to boot.
-func TestFourOfFiveReturnAfterAPowerCut(t *testing.T) {
+// Nothing tells them from four of which two have gone back in time.
+func TestFourOfFiveWaitAfterAPowerCutForTheFifthOrTheOperator(t *testing.T) {
 	for name, remedy := range map[string]func(w *world){
 		"the fifth": func(w *world) { w.nodes[0].start() },
-		"time":      func(w *world) { w.run(30 * time.Second) },
 		"the operator": func(w *world) {
 			for _, n := range w.nodes[1:4] {
 				n.host.Vouch()
@@ -98,7 +97,7 @@ func TestFourOfFiveReturnAfterAPowerCut(t *testing.T) {
 			for _, n := range w.nodes[1:] {
 				n.start()
 			}
-			w.run(3 * time.Second)
+			w.run(2 * time.Minute)
 			require.Nil(t, w.leader(0))
 			remedy(w)
 			w.until("leaders", 2*time.Second, w.settled)
@@ -108,10 +107,10 @@ func TestFourOfFiveReturnAfterAPowerCut(t *testing.T) {
 	}
 }
 
-func TestFourOfFiveKeepWhatTheFifthAndAnOlderDiskHadConfirmed(t *testing.T) {
+func TestTwoOldDisksOfFiveWaitForTheOnlyWitnessHoweverLongItBoots(t *testing.T) {
 	w := newWorld(t, 1, 5, 5, 1)
-	older := w.nodes[1]
-	backup := older.backup()
+	witness, first, second := w.nodes[0], w.nodes[1], w.nodes[2]
+	firstBackup, secondBackup := first.backup(), second.backup()
 	w.isolate(w.nodes[3])
 	w.isolate(w.nodes[4])
 	w.write(0, 5, 100)
@@ -119,14 +118,15 @@ func TestFourOfFiveKeepWhatTheFifthAndAnOlderDiskHadConfirmed(t *testing.T) {
 		n.cutPower()
 	}
 	w.heal()
-	older.restore(backup, true)
+	first.restore(firstBackup, true)
+	second.restore(secondBackup, true)
 	w.nodes[3].start()
 	w.nodes[4].start()
-	w.run(time.Minute)
-	require.Nil(t, w.leader(0), "the only witnesses are both down")
-	w.nodes[2].start()
+	w.run(10 * time.Minute)
+	require.Nil(t, w.leader(0))
+	witness.start()
 	w.until("the repair", 35*time.Second, w.settled)
-	require.Equal(t, 5, older.machines[0].count)
+	require.Equal(t, 5, first.machines[0].count)
 }
 
 // The witness answers all along, so it is not silent, however long the others have waited for two nodes that are cut off.

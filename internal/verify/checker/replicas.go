@@ -6,9 +6,6 @@ import (
 	"time"
 )
 
-// vouchingWait is how long four of five rebooted replicas wait for the last.
-const vouchingWait = 30 * time.Second
-
 // These need five nodes, and do nothing on fewer.
 func init() {
 	faults["vary-replicas"] = func(f *Fault) {
@@ -28,7 +25,7 @@ func init() {
 		f.repairTo(f.all, other)
 		f.setReplicas(f.Replicas, 3)
 	}
-	faults["four-return"] = func(f *Fault) { // from a power cut, with five replicas
+	faults["four-return"] = func(f *Fault) { // from a power cut, with five replicas and the operator's word
 		if len(f.all)-f.Gateways < 5 {
 			return
 		}
@@ -42,7 +39,11 @@ func init() {
 		harmed := f.harmed(four)
 		before := mentionsOfDamage(harmed...)
 		f.launch(four...)
-		time.Sleep(vouchingWait)
+		f.sleep(2000, 4000)
+		for _, n := range four {
+			code, _ := f.cli(time.Minute, "node", "vouch", n.addr)
+			say("vouch: exit %d", code)
+		}
 		// Bad bits of an earlier fault can stay in a log for some seconds after their repair. Four do not suffice if one is damaged.
 		// A node that the checker has not harmed has no such excuse.
 		if mentionsOfDamage(harmed...) > before {

@@ -58,9 +58,9 @@ func TestTheNumberOfReplicasChangesUnderFaults(t *testing.T) {
 
 func TestFiveReplicasOutliveADeadNodeAndReboots(t *testing.T) {
 	for name, c := range map[string]struct {
-		reboots  int
-		patience time.Duration
-	}{"one reboot": {1, 5 * time.Second}, "a power cut": {4, 45 * time.Second}} {
+		reboots    int
+		needsVouch bool
+	}{"one reboot": {1, false}, "a power cut": {4, true}} {
 		t.Run(name, func(t *testing.T) {
 			_, err := perform(1, nil, func(s *simulation, task *world.Task) {
 				s.shape = shape{nodes: 5, replicas: 3, shards: 8, logBytes: 1 << 20, rebuildAfter: time.Hour}
@@ -92,7 +92,13 @@ func TestFiveReplicasOutliveADeadNodeAndReboots(t *testing.T) {
 					}
 					return true
 				}
-				s.require(task.Await(c.patience, isServing), "the shards did not return", s.openCalls)
+				if c.needsVouch {
+					s.require(!task.Await(time.Minute, isServing), "the shards went on without the fifth voter or the operator", s.openCalls)
+					for _, v := range s.servers[1:] {
+						s.require(v.ask(task, admin.VouchNode, nil, nil), "a node did not take the operator's word", s.openCalls)
+					}
+				}
+				s.require(task.Await(5*time.Second, isServing), "the shards did not return", s.openCalls)
 				for i := range 100 {
 					s.require(client.must(task, wire.Request{Op: wire.OpInp, Pattern: encode(i)}).Count == 1, "a tuple was lost", s.openCalls)
 				}
