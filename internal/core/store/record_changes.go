@@ -1,7 +1,5 @@
 package store
 
-import "strings"
-
 // recordChanges is a heap of unsaved records, with the lowest key first. A walk that stops early so need not sort them all.
 type recordChanges []recordChange
 
@@ -11,18 +9,14 @@ type recordChange struct {
 }
 
 func (sp *space) changesFrom(prefix, from string) (changes recordChanges) {
-	for key, value := range sp.records {
-		if strings.HasPrefix(key, prefix) && key >= from {
-			changes = append(changes, recordChange{key, value})
+	sp.recordOrder.each(sp.records, prefix, from, func(key string) {
+		changes = append(changes, recordChange{key, sp.records[key]})
+	})
+	sp.savingOrder.each(sp.savingRecords, prefix, from, func(key string) {
+		if _, hidden := sp.records[key]; !hidden {
+			changes = append(changes, recordChange{key, sp.savingRecords[key]})
 		}
-	}
-	for key, value := range sp.savingRecords {
-		if strings.HasPrefix(key, prefix) && key >= from {
-			if _, hidden := sp.records[key]; !hidden {
-				changes = append(changes, recordChange{key, value})
-			}
-		}
-	}
+	})
 	for i := len(changes)/2 - 1; i >= 0; i-- {
 		changes.sink(i)
 	}

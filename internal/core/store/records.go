@@ -90,6 +90,7 @@ func (sp *space) setRecord(key string, value []byte) {
 		growth -= cap(old)
 	} else {
 		growth += recordOverhead + len(key)
+		sp.recordOrder.add(key)
 	}
 	sp.records[key] = value
 	sp.chargeRecords(growth)

@@ -30,6 +30,8 @@ type space struct {
 	laterWrites   []recordWriter
 	recordsStored bool // the disk may hold records
 	recordCharge  charge
+	// These have the keys of records and of savingRecords.
+	recordOrder, savingOrder recordOrder
 	// shrunk spans the records that have shrunk since the last capture.
 	shrunk struct{ from, end string }
 	// bulk and savingBulk are as records and savingRecords, and share their charge.

@@ -131,8 +131,10 @@ func (r *GroupReport) OldMessage(shard uint32, space uint64) Message {
 // IsGroupReport reports whether the message has a GroupReport or an Ended.
 func (l *Message) IsGroupReport() bool { return l.hasTag(groupReportTag) || l.hasTag(endedTag) }
 
-// IsLargeReport reports whether the message is slow to apply for its size, since its receiver must look up over a thousand groups.
-func (l *Message) IsLargeReport() bool { return len(l.Parcel) > 16<<10 && l.IsGroupReport() }
+// IsSlow reports whether the message is slow to apply for its size, since its receiver must look up over a thousand groups, or delete many values.
+func (l *Message) IsSlow() bool {
+	return len(l.Parcel) > 16<<10 && l.IsGroupReport() || len(l.Parcel) > 1<<10 && l.IsDisposal()
+}
 
 // GroupReport decodes a message that IsGroupReport.
 func (l *Message) GroupReport() (r GroupReport, err error) {

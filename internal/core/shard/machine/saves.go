@@ -248,9 +248,10 @@ func (m valuesOfSaves) DeleteValues(values []command.OwnedValue) {
 	if len(values) == 0 {
 		return
 	}
-	elsewhere := map[uint32]command.Disposal{}
+	// Many values go through the outbox even if they are this shard's own, so that each entry deletes only some.
+	elsewhere, areMany := map[uint32]command.Disposal{}, len(values) > valuesPerDisposal && m.Version() >= wire.Version7
 	for _, v := range values {
-		if home := v.Value.Shard; home != m.shard {
+		if home := v.Value.Shard; home != m.shard || areMany {
 			elsewhere[home] = append(elsewhere[home], v)
 		} else if p := m.liveValue(v.Space, v.Value.Serial); p != nil && m.isSameValue(&p.Value, &v.Value) {
 			m.deleteLive(p)

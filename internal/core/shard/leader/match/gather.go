@@ -2,6 +2,7 @@ package match
 
 import (
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
@@ -16,8 +17,8 @@ func (l *Leader) gather(c *Call) (count, bytes int) {
 		return count, bytes
 	}
 	allowed := l.Budget.BulkLeft()
-	budget := allowed
-	for count < c.want && bytes < limits.BatchBytes {
+	budget, noteCost := allowed, l.Machine.NoteLoadOf(first.bag).Cost(count)
+	for count < c.want && bytes < limits.BatchBytes && noteCost < machine.NoteBudget {
 		at := g.free.Current(&g.Query, l.Store, &budget)
 		if at == nil || !at.Bag.IsAlike(first.bag) {
 			break
@@ -27,6 +28,7 @@ func (l *Leader) gather(c *Call) (count, bytes int) {
 		l.reserve(g, part, c.want-count, &budget)
 		if part.count > 0 {
 			g.users++
+			noteCost += l.Machine.NoteLoadOf(part.bag).Cost(part.count)
 			l.exchangeWithOffers(part)
 			count, bytes, first.more = count+part.count, part.bytes, append(first.more, part)
 			c.Pick.More = append(c.Pick.More, command.BagSpans{Signature: part.bag.Signature(), Spans: part.spans})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
+	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/core/topology"
@@ -89,6 +90,11 @@ func (l *Leader) reserve(g *group, held *Reservation, want int, budget *int) *Re
 		at := g.free.Current(&g.Query, l.Store, budget)
 		if at == nil || held != nil && at.Bag != held.bag {
 			break
+		}
+		if want > machine.LeastNoted {
+			if want = min(want, l.Machine.NoteLoadOf(at.Bag).Most(machine.NoteBudget)); held.size() >= want {
+				break
+			}
 		}
 		most := want - held.size()
 		if g.Paused != nil {

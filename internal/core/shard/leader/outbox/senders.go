@@ -172,7 +172,7 @@ func (l *Leader) deliver(c *sender) {
 	c.sent += uint64(len(messages))
 	last, size := c.sent, 0
 	for i := range messages {
-		if size += len(messages[i].Parcel); messages[i].IsLargeReport() { // These go one at a time.
+		if size += len(messages[i].Parcel); messages[i].IsSlow() { // These go one at a time.
 			size += bytesInFlight
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/shard/leader/search"
+	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/core/shard/machine/moves"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -38,6 +39,10 @@ type Step struct {
 	before []byte
 	count  uint32
 	bytes  int
+	// noteCost is that of all the picked tuples. inLast of them are from the last bag, which has these notes.
+	noteCost, inLast int
+	notes            machine.NoteLoad
+	notesOf          func(store.BagKey) machine.NoteLoad
 	// searchEnd is when a batch that is not full goes as it is.
 	searchEnd time.Duration
 }
@@ -66,7 +71,7 @@ func (l *Leader) PickBatch(c *kernel.Call, s *Step, done func()) {
 	if len(s.Place.Cursor) == 0 {
 		s.Place.Replacements, s.Place.Moves = l.Machine.Replacements.Count(c.Space, c.Area.Whole(), query.Pattern), l.Machine.Moves.Count(c.Space)
 	}
-	s.pager = l.newPager(c, s.Place.Cursor)
+	s.pager, s.notesOf = l.newPager(c, s.Place.Cursor), l.Machine.NoteLoadOf
 	s.Query = query // A cursor does not say which priority is left out.
 	s.entered, s.tail, s.until = s.at.Bag, s.until, 0
 	l.walkOn(c, s, done)
@@ -86,7 +91,10 @@ func (l *Leader) walkOn(c *kernel.Call, s *Step, done func()) {
 	})
 }
 
-func (s *Step) hasRoom() bool { return s.count < max(s.Take.Max, 1) && s.bytes < s.mostBytes }
+// hasRoom gives the batch the same share of the budget for notes as it has of a batch's bytes.
+func (s *Step) hasRoom() bool {
+	return s.count < max(s.Take.Max, 1) && s.bytes < s.mostBytes && s.noteCost*(limits.BatchBytes/machine.NoteBudget) < s.mostBytes
+}
 
 func (s *Step) canGrow() bool {
 	return s.count == 0 || s.hasRoom() && s.at.Bag.IsAlike(s.picked[0].bag)
@@ -114,7 +122,9 @@ func (s *Step) add(seq uint64, match []byte) bool {
 	}
 	if s.count == 0 || s.picked[len(s.picked)-1].bag != s.at.Bag {
 		s.picked, s.bytes = append(s.picked, pickedSpans{bag: s.at.Bag}), s.bytes+len(s.at.Bag)
+		s.notes, s.inLast = s.notesOf(s.at.Bag), 0
 	}
+	s.noteCost, s.inLast = s.noteCost+s.notes.Cost(s.inLast+1)-s.notes.Cost(s.inLast), s.inLast+1
 	if p := &s.picked[len(s.picked)-1]; len(p.spans) > 0 && p.spans[len(p.spans)-1].End == seq {
 		p.spans[len(p.spans)-1].End++
 	} else {

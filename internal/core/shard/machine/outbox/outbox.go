@@ -94,7 +94,7 @@ func (st *State) Messages(shard uint32, after uint64, maxBytes int) []command.Me
 	count := 0
 	for count < len(unsent) {
 		maxBytes -= unsent[count].Message.Size()
-		if count > 0 && (maxBytes < 0 || unsent[count-1].Message.IsLargeReport()) {
+		if count > 0 && (maxBytes < 0 || unsent[count-1].Message.IsSlow()) {
 			break
 		}
 		count++

@@ -1,0 +1,51 @@
+package machine
+
+import (
+	"math"
+
+	"github.com/shardline/shardline/internal/core/store"
+)
+
+// A tuple with a note costs its take far more than its bytes, since the note is read and deleted, and so is its save.
+// So a batch has a budget for notes beside its bound in bytes. It only shapes what a leader picks, and changes no outcome.
+
+const (
+	// NoteBudget is a few milliseconds of work. A member of a group that has not been tried costs 1 of it.
+	NoteBudget = 8192
+	// triedNoteCost is for any other note, which may have a save.
+	triedNoteCost = 16
+	// LeastNoted is how many tuples a batch may have whatever their notes are.
+	LeastNoted = NoteBudget / triedNoteCost
+)
+
+// NoteLoad is the most notes of either kind that a bag may have.
+type NoteLoad struct{ tried, untried int }
+
+// NoteLoadOf goes by the counts of the bag's bucket, and reads no note.
+func (m *Machine) NoteLoadOf(bag store.BagKey) NoteLoad {
+	if !m.HasNotesIn(bag.Space()) {
+		return NoteLoad{}
+	}
+	bucket := bucketOf(bag)
+	noted := int(m.ledger.noted.Get(bucket))
+	untried := min(noted, int(m.ledger.untried.Get(bucket)))
+	return NoteLoad{noted - untried, untried}
+}
+
+// Cost is the most that the notes of so many of the bag's tuples can cost.
+func (n NoteLoad) Cost(count int) int {
+	tried := min(count, n.tried)
+	return tried*triedNoteCost + min(count-tried, n.untried)
+}
+
+// Most is how many of the bag's tuples a budget is sure to cover.
+func (n NoteLoad) Most(budget int) int {
+	switch tried := n.tried * triedNoteCost; {
+	case tried > budget:
+		return budget / triedNoteCost
+	case tried+n.untried > budget:
+		return n.tried + budget - tried
+	default:
+		return math.MaxInt
+	}
+}
