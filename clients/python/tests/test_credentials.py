@@ -4,6 +4,7 @@ import contextlib
 import inspect
 import json
 import linecache
+import pickle
 import socket
 import ssl
 import subprocess
@@ -363,3 +364,25 @@ def test_a_module_is_sent_without_the_parts_that_hold_the_token(secured, tmp_pat
             executor.submit(lambda: helpers.RAW.decode())
         with pytest.raises(shardline.Invalid, match=r"token_helpers\.connect"):
             executor.submit(lambda: helpers.connect()).result()
+
+
+def test_an_outcome_is_refused_however_it_holds_the_token(secured):
+    address, folder = secured
+    token = json.loads((folder / "worker.json").read_text())["token"]
+
+    def fail(space):
+        raise ValueError(space._client.target.token)
+
+    space = shardline.connect(address, credentials=folder / "worker.json")
+    with space, space.executor("leak", processes=1) as executor:
+        for leak in pickle.dumps, lambda each: pickle.dumps(each) + bytes(1 << 16), fail:
+            with pytest.raises(shardline.Invalid, match="has the client's token"):
+                executor.submit(leak, space).result()
+        space.eval("leaked", lambda: pickle.dumps(space))
+        space.wait("shardline.call", str, int, bytes, bytes, allow_parked=True)
+        parked = list(space.parked("shardline.call", str, int, bytes, bytes))
+        assert "has the client's token" in parked[0].error
+        assert token not in repr(
+            [parked, *space.scan(str, bytes), *space.scan(str, int, int, bytes)]
+        )
+        executor.clear()
