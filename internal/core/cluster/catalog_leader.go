@@ -86,9 +86,9 @@ type reportingMember struct {
 	// shortSince is its first report of a disk that is short of room, or zero if it has room.
 	shortSince time.Duration
 	// sound is set if all its replicas vote and have their data.
-	sound, diskFull bool
-	room            placement.Room
-	crowds          []topology.Crowd
+	sound, diskFull, damaged, unstored bool
+	room                               placement.Room
+	crowds                             []topology.Crowd
 	// leads is set if it leads some group and means to go on.
 	leads bool
 	// supports and marked are cluster versions, from its last report.
@@ -230,7 +230,7 @@ func (o *catalogLeadership) hear(from NodeID, m *report) {
 	for _, led := range m.LedGroups {
 		o.noteLeader(from, led, slices.Contains(m.Spread, led.Group))
 	}
-	a.room = placement.Room{Spare: m.Spare, Reserve: m.Reserve}
+	a.room, a.damaged, a.unstored = placement.Room{Spare: m.Spare, Reserve: m.Reserve}, m.Damaged, m.Unstored
 	if a.shortSince = cmp.Or(a.shortSince, c.awake); !a.room.Short() {
 		a.shortSince = 0
 	}

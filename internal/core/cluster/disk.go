@@ -140,7 +140,10 @@ func (c *Cluster) noteDiskUsage(disks []vfs.DiskUsage, borrowed store.Borrowed) 
 	c.disk.freeBytes = usage.AvailBytes
 	reserve := store.DiskReserve(usage.TotalBytes)
 	enough := reserve + reserve/4
-	c.disk.room = placement.Room{Spare: store.SpareBytes(usage), Reserve: int64(reserve)}
+	// A replica fills the disk of the tuples, so the log's counts only once it is short of room itself.
+	if c.disk.room = roomOf(usage); !c.disk.room.Short() {
+		c.disk.room = roomOf(disks[0])
+	}
 	switch {
 	case !c.disk.full && usage.AvailBytes < reserve:
 		c.disk.full = true
@@ -152,6 +155,10 @@ func (c *Cluster) noteDiskUsage(disks []vfs.DiskUsage, borrowed store.Borrowed) 
 	if c.disk.lack = 0; c.disk.full {
 		c.disk.lack = enough - usage.AvailBytes
 	}
+}
+
+func roomOf(usage vfs.DiskUsage) placement.Room {
+	return placement.Room{Spare: store.SpareBytes(usage), Reserve: int64(store.DiskReserve(usage.TotalBytes))}
 }
 
 // DiskLack is how many bytes this node's disk must gain before it takes writes again, or 0 if it takes them.

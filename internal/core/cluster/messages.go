@@ -87,6 +87,8 @@ type report struct {
 	// Spare and Reserve are the sender's placement.Room, and Sizes are those of its LedGroups. Release 0.5 skips them.
 	Spare, Reserve int64       `msg:",omitempty"`
 	Sizes          []groupSize `msg:",omitempty"`
+	// Unstored is set while a replica cannot catch up, because its copy did not fit. Release 0.6 skips it.
+	Unstored bool `msg:",omitempty"`
 }
 
 // crowd and relocation are as in package topology.

@@ -1422,8 +1422,8 @@ func (z *relocation) Msgsize() (s int) {
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.Spread == nil {
 		zb0001Len--
@@ -1432,6 +1432,10 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Sizes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
+	}
+	if z.Unstored == false {
+		zb0001Len--
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1530,6 +1534,11 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, z.Sizes[za0005].Group)
 				o = msgp.AppendInt64(o, z.Sizes[za0005].Bytes)
 			}
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "Unstored"
+			o = append(o, 0xa8, 0x55, 0x6e, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Unstored)
 		}
 	}
 	return
@@ -1777,6 +1786,12 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Unstored":
+			z.Unstored, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unstored")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1799,7 +1814,7 @@ func (z *report) Msgsize() (s int) {
 	for za0003 := range z.Settles {
 		s += z.Settles[za0003].Msgsize()
 	}
-	s += 9 + msgp.Uint32Size + 7 + msgp.Uint32Size + 7 + msgp.ArrayHeaderSize + (len(z.Crowds) * (17 + msgp.Uint16Size + msgp.IntSize)) + 11 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 6 + msgp.Int64Size + 8 + msgp.Int64Size + 6 + msgp.ArrayHeaderSize + (len(z.Sizes) * (13 + msgp.Uint32Size + msgp.Int64Size))
+	s += 9 + msgp.Uint32Size + 7 + msgp.Uint32Size + 7 + msgp.ArrayHeaderSize + (len(z.Crowds) * (17 + msgp.Uint16Size + msgp.IntSize)) + 11 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 6 + msgp.Int64Size + 8 + msgp.Int64Size + 6 + msgp.ArrayHeaderSize + (len(z.Sizes) * (13 + msgp.Uint32Size + msgp.Int64Size)) + 9 + msgp.BoolSize
 	return
 }
 

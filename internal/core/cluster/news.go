@@ -243,7 +243,7 @@ func (c *Cluster) tickNews() {
 			Unsteady: c.replicas.resigning || unsound, OnlySlow: c.replicas.resigning && !unsound,
 			LedGroups: c.ledGroups(false), Spread: c.spreadGroups(), Settles: c.settles(),
 			Supports: c.supports(), Marked: c.me.Marked, Crowds: c.reportedCrowds(), Relocating: c.census.Changing,
-			Damaged: len(c.host.Damaged()) > 0, Newcomer: c.isNewcomer(),
+			Damaged: len(c.host.Damaged()) > 0, Unstored: c.host.Unstored() > 0, Newcomer: c.isNewcomer(),
 			Spare: c.disk.room.Spare, Reserve: c.disk.room.Reserve, Sizes: c.ledSizes(),
 		})
 	}

@@ -113,7 +113,7 @@ func (o *catalogLeadership) health() map[uint64]placement.Health {
 		}
 		up := o.isUp(id)
 		health[member.ID] = placement.Health{
-			Up: up, Steady: up && c.awake-a.steadySince >= steadyTime, DiskFull: a.diskFull, Room: a.room,
+			Up: up, Steady: up && c.awake-a.steadySince >= steadyTime, DiskFull: a.diskFull, Room: a.room, Damaged: a.damaged, Unstored: a.unstored,
 			StaysShort: a.shortSince != 0 && c.awake-a.shortSince >= shortTime,
 			Away:       c.awake-a.heard > awayTime,
 			Lost:       c.awake-a.heard > c.config.RebuildAfter+missedReports*c.reportGap(),

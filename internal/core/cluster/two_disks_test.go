@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/cluster"
 	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
@@ -115,4 +116,16 @@ func TestEachOfANodesDisksHasAReserve(t *testing.T) {
 			r.within(5*time.Second, "it has room again", func() bool { return !n.DiskFull(0) })
 		})
 	}
+}
+
+func TestANodeWhoseLogHasLittleRoomTakesReplicas(t *testing.T) {
+	r := foundAndSpread(t, 4)
+	full, spare := r.nodes[0], r.nodes[3]
+	free := spare.mount(logDir)
+	r.restartAfter(func() {}, spare)
+	r.whole(5 * time.Second)
+	*free -= uint64(store.SpareBytes(vfs.DiskUsage{AvailBytes: *free, TotalBytes: 100 << 30})) - 1<<20
+	r.Run(2 * time.Second)
+	full.Disk.NearlyFull++
+	r.within(20*time.Second, "the replicas have left the full disk", func() bool { return full.Stats().Replicas == 0 })
 }

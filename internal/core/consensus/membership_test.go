@@ -98,7 +98,11 @@ func TestAFollowerThatMissedItsLeadersRemovalVotesAgain(t *testing.T) {
 	w.drop = func(_, to *node, _ *message) bool { return to == unaware }
 	require.NoError(t, gone.host.Transfer(0, heir.id))
 	w.until("the transfer", time.Second, func() bool { return w.leader(0) == heir })
-	require.NoError(t, heir.host.Remove(0, gone.id))
+	require.ErrorIs(t, heir.host.Remove(0, gone.id), ErrUnsafe)
+	// A leader of release 0.6 does not wait for the follower.
+	r := heir.host.replicas[0]
+	require.NoError(t, r.raft.ProposeConfChange(&pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(gone.id))}))
+	r.touch()
 	w.until("the removal", time.Second, func() bool { return len(gone.machines) == 0 })
 	w.until("the leader to give up", 3*time.Second, func() bool { return w.leader(0) == nil })
 	w.drop = nil
@@ -205,4 +209,22 @@ func TestALearnerIsPromotedOnlyOnceItsFirstStateIsOnDisk(t *testing.T) {
 		w.write(0, 1, 10)
 		w.until("all to agree", 5*time.Second, w.settled)
 	}
+}
+
+func TestAVoterLeavesOnlyIfASoundMajorityStays(t *testing.T) {
+	w := newWorld(t, 1, 5, 5, 1, repairing())
+	leader, sound, other, sick := w.nodes[0], w.nodes[1], w.nodes[2], w.nodes[3:]
+	w.write(0, 5, 100)
+	w.checkpoint()
+	w.drop = func(_, _ *node, m *message) bool { return m.kind == msgOffer }
+	for _, n := range sick {
+		n.restartWithoutStore()
+	}
+	w.run(time.Second)
+	require.ErrorIs(t, leader.host.Remove(0, sound.id), ErrUnsafe)
+	require.NoError(t, leader.host.Remove(0, sick[0].id))
+	w.run(time.Second)
+	require.NoError(t, leader.host.Remove(0, other.id))
+	w.run(time.Second)
+	require.ErrorIs(t, leader.host.Remove(0, sound.id), ErrUnsafe)
 }

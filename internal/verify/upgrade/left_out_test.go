@@ -9,8 +9,8 @@ import (
 	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
 
-func TestNodesOfTheLastReleaseThatARecoveryLeftOutConfirmNothing(t *testing.T) {
-	released, present := build(t, lastRelease.source(t), "./cmd/shardline"), clustertest.Binary(t)
+func TestNodesOfRelease05ThatARecoveryLeftOutConfirmNothing(t *testing.T) {
+	released, present := build(t, release05.source(t), "./cmd/shardline"), clustertest.Binary(t)
 	f := startFleet(t, released)
 	for node := range f.Addrs() {
 		f.Kill(node)

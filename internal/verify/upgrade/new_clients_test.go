@@ -9,7 +9,7 @@ import (
 )
 
 func TestAWorkerThatIsNewerThanItsNodeSaysSo(t *testing.T) {
-	released, present := build(t, lastRelease.source(t), "./cmd/shardline"), clustertest.Binary(t)
+	released, present := build(t, release05.source(t), "./cmd/shardline"), clustertest.Binary(t)
 	f := newFleet(t, released)
 	f.Cluster = clustertest.Start(t, localcluster.Options{Binary: f.installed, Nodes: 1, Shards: 1})
 	f.mustRun(released, "out", `("job", 1)`)

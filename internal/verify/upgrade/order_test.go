@@ -21,7 +21,7 @@ const countsResults = `unset SHARDLINE_GATE; found=$("$0" count --addr "$FIRST" 
 echo "('$1 result', $found)"`
 
 func TestLoneSlotsOfBothReleasesFindTheirResultsDuringAnUpgrade(t *testing.T) {
-	released, present := build(t, lastRelease.source(t), "./cmd/shardline"), clustertest.Binary(t)
+	released, present := build(t, release05.source(t), "./cmd/shardline"), clustertest.Binary(t)
 	f := startFleet(t, released)
 	client, workers := connect(t, f.Addrs()), map[string]*exec.Cmd{}
 	for name, program := range map[string]string{"old": released, "new": present} {

@@ -20,7 +20,7 @@ import (
 
 // The last release makes the settings. Clients then press on each of them, beside a campaign, while the nodes are replaced.
 func TestPausesCapsAndQuotasStayInForceDuringAnUpgrade(t *testing.T) {
-	source := lastRelease.source(t)
+	source := release05.source(t)
 	released, present := build(t, source, "./cmd/shardline"), clustertest.Binary(t)
 	f := startFleet(t, released)
 	for _, command := range [][]string{

@@ -19,10 +19,11 @@ type release struct {
 }
 
 var (
-	// oldReleases are upgraded with all nodes stopped, and lastRelease one node at a time.
+	// oldReleases are upgraded with all nodes stopped, and later ones one node at a time.
 	oldReleases = []release{{"0.1", "b6b8831", wire.Version1}, {"0.2", "b09b0e1", wire.Version2}, release03, {"0.4", "5b892d3d", wire.Version4}}
 	release03   = release{"0.3", "05dc9b3", wire.Version3}
-	lastRelease = release{"0.5", "2ac66ff3", wire.Version5}
+	release05   = release{"0.5", "2ac66ff3", wire.Version5}
+	release06   = release{"0.6", "8aa5356f", wire.Version6}
 )
 
 const checkout = "../../.."

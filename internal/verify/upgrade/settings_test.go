@@ -12,7 +12,7 @@ import (
 // At each step, the commands of both releases change settings through each node. Only a new cap has to wait for the last node.
 func TestSettingsDuringAnUpgrade(t *testing.T) {
 	const jobs, best = `("job", ?int)`, `("best", ?int)`
-	released, present := build(t, lastRelease.source(t), "./cmd/shardline"), clustertest.Binary(t)
+	released, present := build(t, release05.source(t), "./cmd/shardline"), clustertest.Binary(t)
 	f := startFleet(t, released)
 	f.mustRun(released, "bag", "set", best, "--keep", "1", "--field", "1")
 	requireKept := func(bag, want string) {

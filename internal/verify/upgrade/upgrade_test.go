@@ -21,9 +21,9 @@ func TestARollingUpgrade(t *testing.T) {
 	})
 }
 
-// upgradeInTurn first has the last release run these commands.
+// upgradeInTurn first has release 0.5 run these commands.
 func upgradeInTurn(t *testing.T, commands ...[]string) {
-	source := lastRelease.source(t)
+	source := release05.source(t)
 	released, present := build(t, source, "./cmd/shardline"), clustertest.Binary(t)
 	f := startFleet(t, released)
 	for _, command := range commands {
@@ -54,7 +54,7 @@ func upgradeInTurn(t *testing.T, commands ...[]string) {
 	require.NoError(t, f.replace(1, released))
 	c.awaitProgress("after one node went back")
 	require.NoError(t, f.replace(2, present))
-	require.Equal(t, lastRelease.version, holder.ClusterVersion())
+	require.Equal(t, release05.version, holder.ClusterVersion())
 	require.NoError(t, f.replace(1, present))
 	require.Eventually(t, func() bool { return holder.ClusterVersion() == wire.LatestVersion }, maxWait, poll, "a connected client learns of the raise")
 	c.awaitProgress("at the latest version")
@@ -68,8 +68,8 @@ func upgradeInTurn(t *testing.T, commands ...[]string) {
 	require.Equal(t, wire.Note{Losses: 2}, note)
 	require.NoError(t, holder.Close())
 
-	require.ErrorContains(t, f.replace(2, released), "identity has format 6, and this build reads format")
-	f.requireRefusal("it has cluster version 6", released,
+	require.ErrorContains(t, f.replace(2, released), "identity has format 7, and this build reads format")
+	f.requireRefusal("it has cluster version 7", released,
 		"serve", "--data", t.TempDir(), "--memory-dir", t.TempDir(), "--listen", f.Addrs()[2], "--join", f.Addrs()[0])
 	c.awaitProgress("after the release was refused")
 	c.finish()
@@ -86,7 +86,7 @@ func (f *fleet) checkBackups(released, present string) {
 	output, err := f.run(present, "backup", backup)
 	require.NoError(t, err, output)
 	options := localcluster.Options{Dir: t.TempDir(), Nodes: 1}
-	f.requireRefusal("the backup has format 6", released, "restore", backup, "--data", options.DataDir(0))
+	f.requireRefusal("the backup has format 7", released, "restore", backup, "--data", options.DataDir(0))
 	output, err = f.run(present, "restore", backup, "--data", options.DataDir(0), "--replicas", "1")
 	require.NoError(t, err, output)
 	restored := clustertest.Start(t, options).Addrs()[0]

@@ -21,6 +21,8 @@ type Health struct {
 	Room     Room
 	// StaysShort is set once Room has been short for some seconds.
 	StaysShort bool
+	// Damaged is set while one of its replicas waits for a copy in place of damaged data, and Unstored while one's copy did not fit.
+	Damaged, Unstored bool
 }
 
 // Bounds on the moves in progress, so that copying never crowds out requests.
@@ -42,6 +44,8 @@ type node struct {
 	keeps, takes     bool
 	up, away         bool
 	full, staysShort bool
+	// lacksRoom is set if a copy has not fitted, or its disk is full or stays short.
+	lacksRoom, damaged bool
 	// room is what will be left once the moves that are under way or planned have ended.
 	room              Room
 	replicas          int
@@ -73,6 +77,7 @@ func newLayout(members []catalog.Member, health func(id uint64) Health) *layout 
 		n := &node{
 			id: member.ID, host: number(host), zone: number(member.Zone), up: h.Up, away: h.Away || h.Lost,
 			keeps: member.Stores() && !h.Lost, takes: member.Stores() && h.Up && !h.DiskFull, full: h.DiskFull, staysShort: h.StaysShort, room: h.Room,
+			lacksRoom: h.Unstored || h.DiskFull || h.StaysShort, damaged: h.Damaged,
 		}
 		l.nodes, l.byID[n.id] = append(l.nodes, n), n
 	}
@@ -92,14 +97,9 @@ func (n *node) crowding(others []*node) (score int) {
 	return score
 }
 
-// best returns the node to put beside others: the least crowded, then the
+// bestOf returns the admitted node to put beside others: the least crowded, then the
 // emptiest. Ties go to the first, which keeps the same nodes together in many
 // groups, and so keeps each node's number of peers small.
-func (l *layout) best(others []*node, except *node) (best *node, crowding int) {
-	return l.bestOf(others, func(n *node) bool { return n != except })
-}
-
-// bestOf is best among the admitted nodes.
 func (l *layout) bestOf(others []*node, admits func(*node) bool) (best *node, crowding int) {
 	for _, n := range l.nodes {
 		if !n.takes || best != nil && crowding == 0 && n.replicas >= best.replicas || slices.Contains(others, n) || !admits(n) {
@@ -121,7 +121,7 @@ func Initial(members []catalog.Member, groups, replicas int) [][]uint64 {
 	for g := range rows {
 		var chosen []*node
 		for range replicas {
-			n, _ := l.best(chosen, nil)
+			n := l.bestWithRoom(chosen, nil, Shard{})
 			n.replicas++
 			chosen, rows[g] = append(chosen, n), append(rows[g], n.id)
 		}
@@ -143,7 +143,7 @@ func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shar
 		order[g] = g
 		l.count(&s.Groups[g], shards[g])
 	}
-	if changes, lacking := l.replicate(s); lacking {
+	if changes, lacking := l.replicate(s, shards); lacking {
 		return changes
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(shards[a].Load, shards[b].Load) })
@@ -166,7 +166,7 @@ func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shar
 		if !mayMove(g) {
 			continue
 		}
-		if voters := l.resize(&s.Groups[g], shards[g].Leader, s.WantedReplicas()); voters != nil {
+		if voters := l.resize(&s.Groups[g], shards[g], s.WantedReplicas()); voters != nil {
 			retarget(g, voters)
 		}
 	}
@@ -197,6 +197,8 @@ func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shar
 	}
 	moveEach(order, l.repair)
 	moveEach(order, l.relieve)
+	moveEach(order, l.giveUp)
+	moveEach(order, l.keepSound)
 	moveEach(largestFirst(order, shards), l.makeRoom)
 	moveEach(order, l.improve(false))
 	if len(changes) == 0 && !hasMoves(s, shards) {
@@ -255,18 +257,12 @@ func (l *layout) lookUp(ids []uint64) []*node {
 
 func without(nodes []*node, place int) []*node { return slices.Concat(nodes[:place], nodes[place+1:]) }
 
-// repair prefers a node with room to spare, but any that takes the replica is better than none.
 func (l *layout) repair(_ *catalog.Group, shard Shard, voters []*node) (place int, to *node) {
 	place = slices.IndexFunc(voters, func(n *node) bool { return !n.keeps })
 	if place < 0 {
 		return 0, nil
 	}
-	others := without(voters, place)
-	to, crowding := l.best(others, voters[place])
-	if roomy, c := l.bestOf(others, func(n *node) bool { return n.mayFit(shard) }); roomy != nil && c <= crowding {
-		to = roomy
-	}
-	return place, to
+	return place, l.bestOfAll(without(voters, place), voters[place], shard)
 }
 
 // relieve is for a move that waits, because its group would need the successor while another voter is silent. If that

@@ -8,9 +8,9 @@ import (
 
 // replicate gives groups the voters that a restore or a recovery has left them without. A restore waits until there
 // are enough nodes for all, and a recovery uses those that there are. lacking reports whether other moves must wait.
-func (l *layout) replicate(s *catalog.State) (changes []catalog.Change, lacking bool) {
+func (l *layout) replicate(s *catalog.State, shards []Shard) (changes []catalog.Change, lacking bool) {
 	for g, group := range s.Groups {
-		switch ids := l.complete(group.Voters, s.Replicas); {
+		switch ids := l.complete(group.Voters, s.Replicas, shards[g], l.bestOfAll); {
 		case len(ids) < s.Replicas && s.BaseOf(uint32(g)) == 0:
 			return changes, true
 		case len(ids) > len(group.Voters):
@@ -20,14 +20,15 @@ func (l *layout) replicate(s *catalog.State) (changes []catalog.Change, lacking 
 	return changes, len(changes) > 0
 }
 
-// complete returns the voters with as many more as can be found, up to this number in all.
-func (l *layout) complete(voters []uint64, replicas int) []uint64 {
+// complete returns the voters with as many more as choose finds, up to this number in all.
+func (l *layout) complete(voters []uint64, replicas int, shard Shard, choose func(others []*node, except *node, shard Shard) *node) []uint64 {
 	for len(voters) < replicas {
-		to, _ := l.best(l.lookUp(voters), nil)
+		to := choose(l.lookUp(voters), nil, shard)
 		if to == nil {
 			break
 		}
 		to.replicas++
+		to.expect(shard.Bytes)
 		voters = append(slices.Clip(voters), to.id)
 	}
 	return voters
@@ -39,6 +40,6 @@ func Replicate(s *catalog.State, health func(id uint64) Health) []catalog.Change
 	for g := range s.Groups {
 		l.count(&s.Groups[g], Shard{Silent: true})
 	}
-	changes, _ := l.replicate(s)
+	changes, _ := l.replicate(s, make([]Shard, len(s.Groups)))
 	return changes
 }

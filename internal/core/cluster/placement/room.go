@@ -30,10 +30,33 @@ func (r Room) Fits(bytes int64) bool { return r.isKnown() && r.Spare-bytes >= r.
 // mayFit gives a member that has not said the benefit of the doubt.
 func (n *node) mayFit(shard Shard) bool { return !n.room.isKnown() || n.room.Fits(shard.Bytes) }
 
+// mayHold reports whether a replica would leave the disk any margin. No node gets one with less, unless the group lacks a copy.
+func (n *node) mayHold(shard Shard) bool {
+	return !n.lacksRoom && (!n.room.isKnown() || n.room.Spare-shard.Bytes >= n.room.Reserve/4)
+}
+
+// bestWithRoom returns the node to put beside others, or nil if none may hold the replica. Of equally crowded ones, it prefers those that it fits well.
+func (l *layout) bestWithRoom(others []*node, except *node, shard Shard) *node {
+	to, crowding := l.bestOf(others, func(n *node) bool { return n != except && n.mayHold(shard) })
+	if roomy, c := l.bestOf(others, func(n *node) bool { return n != except && n.mayHold(shard) && n.mayFit(shard) }); roomy != nil && c <= crowding {
+		return roomy
+	}
+	return to
+}
+
+// bestOfAll is bestWithRoom for a group that lacks a copy, for which any node that takes the replica is better than none.
+func (l *layout) bestOfAll(others []*node, except *node, shard Shard) *node {
+	to := l.bestWithRoom(others, except, shard)
+	if to == nil {
+		to, _ = l.bestOf(others, func(n *node) bool { return n != except })
+	}
+	return to
+}
+
 // mayShare reports whether a node may be given a replica for the sake of an even spread. Disks that all have
 // little room, as on one machine, still share the replicas while none gets short.
 func (n *node) mayShare(from *node, shard Shard) bool {
-	return n.mayFit(shard) || from.room.isKnown() && !from.room.Fits(0) && n.room.Spare-shard.Bytes >= n.room.Reserve/4
+	return n.mayHold(shard) && (n.mayFit(shard) || from.room.isKnown() && !from.room.Fits(0))
 }
 
 // expectMove counts a move that is under way as if it had ended.
@@ -73,10 +96,34 @@ func (l *layout) makeRoom(group *catalog.Group, shard Shard, voters []*node) (pl
 			continue
 		}
 		others := without(voters, place)
-		to, crowding := l.bestOf(others, func(n *node) bool { return n != from && n.room.Fits(shard.Bytes) })
+		to, crowding := l.bestOf(others, func(n *node) bool { return n != from && n.mayHold(shard) && n.room.Fits(shard.Bytes) })
 		if to != nil && (from.full || crowding <= from.crowding(others)) {
 			return place, to
 		}
 	}
 	return 0, nil
+}
+
+// giveUp ends a move whose target has run out of room, since the shard would refuse writes for as long as that holds a copy.
+// The replica stays where it was if it can, and otherwise goes to a node with room.
+func (l *layout) giveUp(group *catalog.Group, shard Shard, voters []*node) (place int, to *node) {
+	place = slices.IndexFunc(voters, func(n *node) bool { return n.up && n.lacksRoom && !group.SettledOn(n.id) })
+	if place < 0 {
+		return 0, nil
+	}
+	source := l.leavingVoter(group, func(*node) bool { return true })
+	if source != nil && !source.lacksRoom {
+		return place, source
+	}
+	return place, cmp.Or(l.bestWithRoom(without(voters, place), voters[place], shard), source)
+}
+
+// leavingVoter returns an admitted node that has the group's data and could keep it, or nil.
+func (l *layout) leavingVoter(group *catalog.Group, admits func(*node) bool) *node {
+	for _, n := range l.lookUp(group.Leaving) {
+		if n.up && n.keeps && group.SettledOn(n.id) && admits(n) {
+			return n
+		}
+	}
+	return nil
 }
