@@ -68,6 +68,9 @@ class Http:
     def post(self, op, space="default", **body):
         return self.call("POST", f"/v1/spaces/{space}/{op}", body)
 
+    def space_id(self, space="default"):
+        return self.call("GET", f"/v1/spaces/{space}")[1]["id"]
+
     def must(self, op, space="default", **body):
         s, r = self.post(op, space, **body)
         assert s == 200, (op, s, r)

@@ -22,7 +22,6 @@ def census(h, kinds):
 
 def rehearse(h):
     write(h, "rehearsed", 300)
-    while h.must(
-        "cancel", pattern=[STRING, "job", INT], max=1, timeout_ms=8000, id=os.urandom(8).hex()
-    )["removed"]:
+    cancel = {"pattern": [STRING, "job", INT], "max": 1, "timeout_ms": 8000, "space_id": h.space_id()}
+    while h.must("cancel", **cancel, id=os.urandom(8).hex())["removed"]:
         pass

@@ -123,7 +123,7 @@ type groupReport struct {
 func newCatalogLeadership(k *catalogReplica, term uint64) *catalogLeadership {
 	return &catalogLeadership{
 		c: k.c, catalogReplica: k, term: term, since: k.c.awake, joining: map[uint64]bool{}, spentTickets: map[string]time.Duration{},
-		members: map[NodeID]*reportingMember{}, groups: make([]groupReport, len(k.c.state.Groups)), choices: recentChoices{since: k.c.state.Version},
+		members: map[NodeID]*reportingMember{}, groups: make([]groupReport, len(k.c.state.Groups)), choices: recentChoices{since: k.c.state.Version, lastSpace: k.c.state.LastSpace},
 	}
 }
 
@@ -396,6 +396,7 @@ func (o *catalogLeadership) applied(results []catalog.Result) {
 			c.log.Info("a node joined", "addr", p.change.Member.Addr)
 			c.offerNews(NodeID(p.change.Member.ID), 0)
 		}
+		o.choices.noteBirth(c.state.Version, results[i].Space)
 		if p.ask == nil {
 			continue
 		}

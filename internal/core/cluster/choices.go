@@ -11,6 +11,7 @@ import (
 // A choice may reach the catalog long after its caller has given it up, from a node that was frozen or cut off. So it names
 // the version that its caller has read, and the leader refuses it if it would undo a choice that came after that version.
 // Every choice counts for that, even one that changed nothing. Choices of different things never stand in each other's way.
+// A choice is also refused if its space has been made or emptied since that version, as it was meant for an earlier one.
 // A leader remembers only its own recent ones, and refuses any version before those. models/settings.pml checks this.
 //
 // A choice without a version goes by the one that its node had when it began to ask. It is refused as "outcome_unknown",
@@ -23,6 +24,8 @@ const keptChoices = 1024
 type recentChoices struct {
 	since uint64
 	made  []madeChoice
+	// lastSpace is the ID of the newest space. IDs only rise.
+	lastSpace uint64
 }
 
 type madeChoice struct {
@@ -33,6 +36,14 @@ type madeChoice struct {
 func (r *recentChoices) note(version uint64, change *catalog.Change) {
 	if r.made = append(r.made, madeChoice{version, change}); len(r.made) > keptChoices {
 		r.since, r.made = r.made[0].version, r.made[1:]
+	}
+}
+
+// noteBirth sees the space that each applied change has left, which may be old or zero.
+func (r *recentChoices) noteBirth(version uint64, space catalog.Space) {
+	if space.ID > r.lastSpace {
+		r.lastSpace = space.ID
+		r.note(version, catalog.Birth(space))
 	}
 }
 
@@ -55,7 +66,7 @@ func (o *catalogLeadership) anyPending(is func(*catalog.Change) bool) bool {
 }
 
 var (
-	errVersionPassed = errcode.New(errcode.Conflict, "this setting may have changed since that version was read; read the version again, and repeat the request with it")
+	errVersionPassed = errcode.New(errcode.Conflict, "this setting or its space may have changed since that version was read; read the version again, and repeat the request with it")
 	errOvertaken     = errcode.New(errcode.OutcomeUnknown, "another change of this setting may have come meanwhile; this one is safe to repeat")
 )
 

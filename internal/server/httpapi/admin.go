@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
-	"strconv"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/bill"
@@ -136,21 +135,16 @@ func (x *exchange) endSpace(command string) error {
 	if err := x.readBody(wire.OpAdmin, func(*members) {}); err != nil {
 		return err
 	}
-	read, err := strconv.ParseUint(x.r.URL.Query().Get("space_id"), 10, 64)
-	if err != nil {
-		return errcode.New(errcode.Invalid,
-			"this needs the id that GET /v1/spaces/{space} gives, as in ?space_id=17, so that it cannot delete later tuples if it is delayed")
+	if err := x.requireSpaceID(); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(x.r.Context(), limits.HTTPTimeout)
 	defer cancel()
 	name := x.r.PathValue("space")
 	defer x.session.ForgetSpace(name)
-	id, err := x.session.LookUpSpace(ctx, name)
+	id, err := x.lookUpSpace(ctx)
 	if err != nil {
 		return err
-	}
-	if id != read {
-		return errcode.New(errcode.Conflict, "the space %.64q has been emptied or made anew since it had the id %d", name, read)
 	}
 	return x.reply(object{}, x.admin(command, admin.Space{ID: id, Name: name}, nil))
 }

@@ -29,7 +29,7 @@ func TestLateTriesOfACancelLeaveLaterJobs(t *testing.T) {
 				before := a.ok("count", `{`+pattern+`}`)
 				var sent []string
 				for cursor, isOver := "", false; !isOver; {
-					body := fmt.Sprintf(`{%s,"id":"c%d"`, pattern, len(sent))
+					body := fmt.Sprintf(`{%s%s,"id":"c%d"`, a.pin(), pattern, len(sent))
 					if hasCursor {
 						body += `,"cursor":"` + cursor + `"`
 					}

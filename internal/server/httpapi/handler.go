@@ -44,6 +44,8 @@ type exchange struct {
 	waiting context.Context
 	// booking is set while the request holds room.
 	booking *booking
+	// namedSpace is the request's space_id, or 0.
+	namedSpace uint64
 }
 
 // endpoint sends its own reply, unless it returns an error.

@@ -29,6 +29,7 @@ paths:
                 allow_parked: {type: boolean}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                space_id: {$ref: "#/components/schemas/SpaceID"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
@@ -52,6 +53,7 @@ paths:
                 max: {$ref: "#/components/schemas/Max"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                space_id: {$ref: "#/components/schemas/SpaceID"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Match"}}}}
@@ -74,6 +76,7 @@ paths:
                 max: {$ref: "#/components/schemas/Max"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                space_id: {$ref: "#/components/schemas/SpaceID"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Match"}}}}
@@ -96,6 +99,7 @@ paths:
                 max: {$ref: "#/components/schemas/Max"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                space_id: {$ref: "#/components/schemas/SpaceID"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {type: object, additionalProperties: false}}}}
@@ -117,6 +121,7 @@ paths:
                 pattern: {$ref: "#/components/schemas/Pattern"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                space_id: {$ref: "#/components/schemas/SpaceID"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Match"}}}}
@@ -138,6 +143,7 @@ paths:
                 pattern: {$ref: "#/components/schemas/Pattern"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                space_id: {$ref: "#/components/schemas/SpaceID"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Match"}}}}
@@ -165,6 +171,7 @@ paths:
                 initial: {$ref: "#/components/schemas/Tuple"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                space_id: {$ref: "#/components/schemas/SpaceID"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Updated"}}}}
@@ -192,6 +199,7 @@ paths:
                 reads: {type: array, maxItems: 16, description: Patterns to read for each job., items: {$ref: "#/components/schemas/Template"}}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                space_id: {$ref: "#/components/schemas/SpaceID"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Claimed"}}}}
@@ -221,6 +229,7 @@ paths:
                 allow_parked: {type: boolean}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                space_id: {$ref: "#/components/schemas/SpaceID"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
@@ -243,6 +252,7 @@ paths:
                 delay_ms: {$ref: "#/components/schemas/Delay"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                space_id: {$ref: "#/components/schemas/SpaceID"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
@@ -266,6 +276,7 @@ paths:
                 delay_ms: {$ref: "#/components/schemas/Delay"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                space_id: {$ref: "#/components/schemas/SpaceID"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Failed"}}}}
@@ -287,6 +298,7 @@ paths:
                 claim: {$ref: "#/components/schemas/ClaimID"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                space_id: {$ref: "#/components/schemas/SpaceID"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
@@ -308,6 +320,7 @@ paths:
                 pattern: {$ref: "#/components/schemas/Pattern"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                space_id: {$ref: "#/components/schemas/SpaceID"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/BagSpan"}}}}
@@ -338,6 +351,7 @@ paths:
                 confirm: {type: boolean, description: Lets keep delete tuples that are stored already.}
                 version: {$ref: "#/components/schemas/Version"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                space_id: {$ref: "#/components/schemas/SpaceID"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/BagSpan"}}}}
@@ -359,6 +373,7 @@ paths:
                 pattern: {$ref: "#/components/schemas/Pattern"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                space_id: {$ref: "#/components/schemas/SpaceID"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Counts"}}}}
@@ -381,6 +396,7 @@ paths:
                 max: {$ref: "#/components/schemas/Max"}
                 cursor: {type: string, nullable: true, description: From the previous page.}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                space_id: {$ref: "#/components/schemas/SpaceID"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}}
@@ -404,6 +420,7 @@ paths:
                 cursor: {type: string, nullable: true, description: From an earlier page of any watch of this pattern.}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                space_id: {$ref: "#/components/schemas/SpaceID"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}}
@@ -429,6 +446,7 @@ paths:
                 strict_types: {type: boolean, default: false, description: Do not look for better tuples that differ by int against float.}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                space_id: {$ref: "#/components/schemas/SpaceID"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200":
@@ -455,6 +473,7 @@ paths:
                 max: {$ref: "#/components/schemas/Max"}
                 cursor: {type: string, nullable: true, description: From the previous page.}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                space_id: {$ref: "#/components/schemas/SpaceID"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/ParkedPage"}}}}
@@ -478,6 +497,7 @@ paths:
                 cursor: {type: string, nullable: true, description: From the previous page.}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                space_id: {$ref: "#/components/schemas/SpaceID"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/HeldPage"}}}}
@@ -499,6 +519,7 @@ paths:
                 claim: {$ref: "#/components/schemas/ClaimID"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                space_id: {$ref: "#/components/schemas/SpaceID"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
@@ -523,6 +544,7 @@ paths:
                 afresh: {type: boolean, description: Drops the jobs' saved progress.}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                space_id: {$ref: "#/components/schemas/SpaceID"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Requeued"}}}}
@@ -548,6 +570,7 @@ paths:
                 cursor: {type: string, nullable: true, description: Empty at first and then from the previous reply. Each request then takes a batch on all shards at once.}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                space_id: {$ref: "#/components/schemas/SpaceID"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Moved"}}}}
@@ -557,7 +580,7 @@ paths:
     post:
       operationId: cancel
       summary: Remove a batch of delayed or waiting matches.
-      description: Give each request a new id, and repeat it until it is answered.
+      description: Give each request a new id, and repeat it until it is answered. Without a cursor it also needs space_id.
       requestBody:
         required: true
         content:
@@ -572,6 +595,7 @@ paths:
                 cursor: {type: string, nullable: true, description: Empty at first and then from the previous reply. Each request then takes a batch on all shards at once.}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                space_id: {$ref: "#/components/schemas/SpaceID"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Removed"}}}}
@@ -596,6 +620,7 @@ paths:
                 allow_empty: {type: boolean, description: Accept a stage that is not known to have had a job.}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                space_id: {$ref: "#/components/schemas/SpaceID"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Every job is finished or parked., content: {application/json: {schema: {$ref: "#/components/schemas/Waited"}}}}
@@ -607,6 +632,7 @@ paths:
       summary: Store the body as a large value.
       parameters:
         - {name: Shardline-Claim, in: header, description: The value appears only if this claim is finished., schema: {type: string}}
+        - {name: space_id, in: query, schema: {$ref: "#/components/schemas/SpaceID"}}
       requestBody:
         content: {"*/*": {}}
       responses:
@@ -843,6 +869,7 @@ components:
       maxItems: 64
       items: {anyOf: [{$ref: "#/components/schemas/Value"}, {$ref: "#/components/schemas/Wildcard"}, {$ref: "#/components/schemas/JobField"}]}
     ID: {type: string, minLength: 1, maxLength: 256, description: "With it, a repeated request takes effect once and gets the same answer."}
+    SpaceID: {type: integer, minimum: 1, description: "The id that getSpace gave. The request gets conflict if the space has been emptied or made anew since."}
     Timeout: {type: integer, minimum: 0, description: "Without it, in, rd, update, claim and wait have no limit, and the rest have 30 s."}
     Exact: {type: boolean, default: false, description: "Print large ints and whole floats as objects, which JavaScript can send back unchanged."}
     Max: {type: integer, minimum: 1, maximum: 65536, description: The most that the reply may hold; up to 1024 for a claim.}

@@ -79,6 +79,7 @@ func (o operation) serve(x *exchange) error {
 			read(m, request)
 		}
 		timeout = time.Duration(m.number("timeout_ms", 0, maxMillis)) * time.Millisecond
+		x.readSpaceID(m, request)
 		m.decode("exact", &exact, "true or false")
 		if o.op == wire.OpTop {
 			m.decode("strict_types", &strictTypes, "true or false")
@@ -162,7 +163,7 @@ func (x *exchange) callInSpace(ctx context.Context, request *wire.Request) (*wir
 	for retried := false; ; retried = true {
 		var reply wire.Reply
 		var err error
-		if request.Space, err = x.session.SpaceID(ctx, name); err != nil {
+		if request.Space, err = x.spaceID(ctx); err != nil {
 			return nil, err
 		}
 		if request.Op == wire.OpMove && len(request.Body) > 0 {
@@ -184,7 +185,7 @@ func (x *exchange) callInSpace(ctx context.Context, request *wire.Request) (*wir
 			return &wire.Reply{}, nil
 		default:
 			reply, err = x.session.CallOrMove(ctx, request)
-			if !errors.Is(err, &errcode.Error{Code: errcode.NoSpace}) || isLaterPage {
+			if !errors.Is(err, &errcode.Error{Code: errcode.NoSpace}) || isLaterPage && request.Op != wire.OpMove { // A move's target may just have gone.
 				return &reply, err
 			}
 		}

@@ -222,7 +222,7 @@ func exerciseSchedules(a *api) {
 	a.expect("out", `{"tuples":[["spare",1],["spare",2],["spare",3]]}`, `{}`)
 	a.expect("out", `{"tuple":["spare",4],"delay_ms":3600000}`, `{}`)
 	for _, removed := range []string{"1", "2", "0"} {
-		a.expect("cancel", `{"pattern":["spare",{"any":"int","gt":1}],"id":"c`+removed+`"}`, `{"removed":`+removed+`}`)
+		a.expect("cancel", `{`+a.pin()+`"pattern":["spare",{"any":"int","gt":1}],"id":"c`+removed+`"}`, `{"removed":`+removed+`}`)
 	}
 	a.expect("count", `{"pattern":["spare",{"any":"int"}]}`, `{"waiting":1,"claimed":0,"parked":0,"delayed":0}`)
 }

@@ -10,11 +10,12 @@ import (
 
 // queryKeys has the routes that read anything from their query.
 var queryKeys = map[string][]string{
-	"GET /v1/bags":                  {"exact", "fleets"},
-	"GET /v1/spaces/{space}/values": {"after"},
-	"POST /v1/spaces/{space}/save":  {"serial", "ran_ms"},
-	"DELETE /v1/spaces/{space}":     {"space_id"},
-	"POST /v1/spaces/{space}/empty": {"space_id"},
+	"GET /v1/bags":                   {"exact", "fleets"},
+	"GET /v1/spaces/{space}/values":  {"after"},
+	"POST /v1/spaces/{space}/save":   {"serial", "ran_ms"},
+	"POST /v1/spaces/{space}/values": {"space_id"},
+	"DELETE /v1/spaces/{space}":      {"space_id"},
+	"POST /v1/spaces/{space}/empty":  {"space_id"},
 }
 
 // checkingQuery refuses other keys, since a request would run without the ID, delay or pattern that its caller gave there.

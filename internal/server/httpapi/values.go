@@ -27,7 +27,7 @@ func (x *exchange) values() values.Client {
 func (x *exchange) currentSpace() (uint64, error) {
 	ctx, cancel := context.WithTimeout(x.r.Context(), limits.HTTPTimeout)
 	defer cancel()
-	return x.session.LookUpSpace(ctx, x.r.PathValue("space"))
+	return x.lookUpSpace(ctx)
 }
 
 // beginTransfer takes room for the pieces that a value of this size has in memory, and returns a client that keeps to it.
@@ -84,6 +84,11 @@ func (t *transfer) Write(p []byte) (int, error) {
 }
 
 func putValue(x *exchange) error {
+	if x.r.URL.Query().Has("space_id") {
+		if err := x.requireSpaceID(); err != nil {
+			return err
+		}
+	}
 	space, err := x.currentSpace()
 	if err != nil {
 		return err

@@ -58,7 +58,7 @@ func (o operation) serveWait(ctx context.Context, x *exchange, request *wire.Req
 // the name is looked up beside the wait, which would otherwise need one more round trip.
 func (x *exchange) await(ctx context.Context, awaited *loop.Campaign) (*wire.Verdict, error) {
 	name := x.r.PathValue("space")
-	known, err := x.session.SpaceID(ctx, name)
+	known, err := x.spaceID(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +73,7 @@ func (x *exchange) await(ctx context.Context, awaited *loop.Campaign) (*wire.Ver
 	if !errcode.Is(err, errcode.NoSpace) {
 		return verdict, err
 	}
-	if lookingUp.Wait(); current == known {
+	if lookingUp.Wait(); current == known || x.namedSpace != 0 {
 		return nil, err
 	}
 	return space.Wait(ctx, current, awaited) // After a failed lookup, this makes another.

@@ -20,7 +20,7 @@ func TestAMisspeltWaitFailsBesideOtherJobs(t *testing.T) {
 	a.ok("out", `{"tuple":["job",1]}`)
 	a.refused("POST", inDefault+"wait", `{"pattern":["jbo",{"any":"int"}]}`, 409, "no_jobs", "allow_empty")
 	a.expect("wait", `{"pattern":["jbo",{"any":"int"}],"allow_empty":true}`, `{"parked":0}`)
-	a.ok("cancel", `{"pattern":["job",{"any":"int"}],"id":"c"}`)
+	a.ok("cancel", `{`+a.pin()+`"pattern":["job",{"any":"int"}],"id":"c"}`)
 	a.refused("POST", inDefault+"wait", `{"pattern":["job",2]}`, 409, "past_unknown", "allow_empty")
 	a.refused("POST", inDefault+"wait", `{"pattern":["job",2],"allow_empty":1}`, 400, "invalid", "true or false")
 }

@@ -439,6 +439,17 @@ func (r *Run) viaHTTP(ctx context.Context, addr string, q Req) Resp {
 		ctx, cancel = context.WithDeadline(r.ctx, deadline.Add(time.Second))
 		defer cancel()
 	}
+	if q.Op == "cancel" {
+		_, text, err := r.web(ctx, "GET", addr, "/v1/spaces/"+q.Space, nil)
+		if err != nil {
+			return Resp{Code: "transport", Msg: err.Error()}
+		}
+		var space struct{ ID uint64 }
+		if must(json.Unmarshal(text, &space)); space.ID == 0 { // The cancel itself is not sent, but an earlier try may have run.
+			return Resp{Code: "transport", Msg: string(text)}
+		}
+		body["space_id"] = space.ID
+	}
 	text, err := json.Marshal(body)
 	must(err)
 	_, text, err = r.web(ctx, "POST", addr, "/v1/spaces/"+q.Space+"/"+q.Op, bytes.NewReader(text))

@@ -3,6 +3,7 @@ package bulk
 
 import (
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"time"
@@ -46,7 +47,7 @@ func goesInSteps(r *wire.Request, view *topology.View) bool {
 // OperationFor returns the operation of a move, cancel or requeue of many tuples, and nil for any other request.
 func OperationFor(r *wire.Request, view *topology.View) kernel.Operation {
 	switch inSteps := goesInSteps(r, view); {
-	case inSteps && kernel.RecallsMove(r):
+	case inSteps && kernel.RecallsMove(r) && len(r.Cursor) == 0:
 		return nil
 	case inSteps && len(r.Cursor) == 0:
 		return new(scouting)
@@ -83,6 +84,8 @@ func firstPlace(r *kernel.Request, shard uint32) command.Place {
 type progress struct {
 	places map[uint32]command.Place
 	count  uint64
+	// target is the space that a move was begun for, or 0. It follows the places in a cursor, where release 0.6 ignores it.
+	target uint64
 }
 
 func (p *progress) hear(shard uint32, a *command.Answer) {
@@ -113,7 +116,11 @@ func (p *progress) reply() *wire.Reply {
 		}
 		bytes += len(places[i].Cursor)
 	}
-	return &wire.Reply{Count: p.count, Cursor: wire.Append([]byte{ProgressMark}, &command.Progress{Places: places})}
+	cursor := wire.Append([]byte{ProgressMark}, &command.Progress{Places: places})
+	if p.target != 0 {
+		cursor = binary.AppendUvarint(cursor, p.target)
+	}
+	return &wire.Reply{Count: p.count, Cursor: cursor}
 }
 
 // duePlaces returns those that the next step goes on from. Silent shards come last, so that they hold up no other.
@@ -142,7 +149,7 @@ func (o *scouting) Start() {
 		o.OnCancel()
 		return
 	}
-	o.progress.places = map[uint32]command.Place{}
+	o.progress.places, o.progress.target = map[uint32]command.Place{}, o.ToSpace
 	o.shards = kernel.Sweep{Request: &o.Request, Span: o.KnownSpan(), IsSmall: true, Done: func() { o.Reply(o.progress.reply()) }}
 	o.shards.Ask = func(shard uint32) {
 		o.ask(shard, func(a *command.Answer) {
@@ -205,9 +212,12 @@ var errStepCursor = errcode.New(errcode.Invalid, "the cursor does not come from 
 
 func (o *step) Validate(*kernel.Preparer) error {
 	var cursor command.Progress
-	if _, err := cursor.UnmarshalMsg(o.Cursor[1:]); err != nil || o.Cursor[0] != ProgressMark || len(cursor.Places) == 0 {
+	rest, err := cursor.UnmarshalMsg(o.Cursor[1:])
+	if err != nil || o.Cursor[0] != ProgressMark || len(cursor.Places) == 0 {
 		return errStepCursor
 	}
+	target, _ := binary.Uvarint(rest)
+	o.progress.target = cmp.Or(target, o.ToSpace)
 	o.progress.places, o.pending, o.failures = map[uint32]command.Place{}, map[uint32]bool{}, map[uint32]command.Outcome{}
 	for _, place := range cursor.Places {
 		if !o.mayReach(place) {
@@ -237,6 +247,8 @@ func (o *step) mayReach(place command.Place) bool {
 // Start may have to wait for news of the cluster version, since another node can have made the cursor.
 func (o *step) Start() {
 	switch {
+	case o.hasLostTarget() && o.Name == "":
+		o.Fail(errTargetGone)
 	case o.Cancel:
 		o.OnCancel()
 	case o.Gateway.ClusterVersion() < wire.Version6:
@@ -245,6 +257,8 @@ func (o *step) Start() {
 				o.Start()
 			}
 		})
+	case o.hasLostTarget():
+		o.closeParts(&command.Close{Request: partOf(o.NamedIdentity()), Ending: command.Missed})
 	default:
 		shards := slices.Sorted(maps.Keys(o.pending))
 		count := uint32(len(shards))
@@ -254,6 +268,14 @@ func (o *step) Start() {
 			o.ask(shards[i], &asked)
 		})
 	}
+}
+
+var errTargetGone = errcode.New(errcode.NoSpace, "the space that this move was begun for has been emptied or dropped; start again with an empty cursor")
+
+// hasLostTarget reports whether the name of a move's target no longer stands for the space that the move was begun for.
+// The step then moves nothing, and only adds up what an earlier try under its name has moved.
+func (o *step) hasLostTarget() bool {
+	return kernel.RecallsMove(o.Request.Request) || o.progress.target != o.ToSpace
 }
 
 // partOf identifies a shard's part of a step. Attempt 0 would be turned away by the home of a wide bag.
@@ -324,6 +346,8 @@ func (o *step) sumUp() {
 		o.closeParts(&command.Close{Request: partOf(o.NamedIdentity()), Ending: command.Missed})
 	case len(failed) > 0 && o.progress.count == 0:
 		o.Conclude(failed[0], new(o.failures[failed[0]]))
+	case o.progress.count == 0 && o.hasLostTarget():
+		o.Fail(errTargetGone)
 	default:
 		o.Reply(o.progress.reply())
 	}

@@ -5,9 +5,16 @@ func (c *Change) IsChoice() bool {
 	return c != nil && (c.Kind == SetSpace || c.Kind == Pause || c.Kind == Unpause || c.Kind == SetBag || c.Kind == SetReplicas)
 }
 
-// Undoes reports whether one choice would take back some of another.
+// Birth stands among the choices for a space that has been made or emptied.
+func Birth(space Space) *Change {
+	return &Change{Kind: CreateSpace, Space: &Space{ID: space.ID, Name: space.Name}}
+}
+
+// Undoes reports whether one choice would take back some of another, or was meant for a space that a Birth has replaced.
 func (c *Change) Undoes(other *Change) bool {
 	switch {
+	case other.Kind == CreateSpace && other.Space.ID != 0:
+		return c.Kind == SetBag && c.Bag.Space == other.Space.ID || c.Space != nil && c.Space.Name == other.Space.Name
 	case c.Kind == SetBag && other.Kind == SetBag:
 		return c.Bag.Is(*other.Bag) && c.Bag.contradicts(other.Bag)
 	case c.Kind == SetSpace && other.Kind == SetSpace:
