@@ -80,6 +80,7 @@ type simulation struct {
 	wideWork  wideWork
 	values    values
 	saving    saving
+	gates     gates
 }
 
 // Run plays one seed, and tells its story to log unless that is nil.

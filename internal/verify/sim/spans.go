@@ -41,6 +41,7 @@ func (v *server) checkSpans(shard uint32, index uint64, m *machine.Machine) {
 	s.spans.applied[shard] = index
 	s.values.note(shard, s.space, m)
 	s.saving.note(shard, m)
+	s.checkGates(shard, m)
 	s.spans.noteWideBags(shard, m)
 	for _, bag := range s.widths.bags {
 		if !bag.findHome(view) {

@@ -250,13 +250,26 @@ func (w *wideScript) hasMajority(shard uint32) bool {
 	return 2*up > len(replicas)
 }
 
-func TestTheStepsOfACancelLeaveMembersWhileTheyCannotRemoveTheirLastJob(t *testing.T) {
-	playWideScript(t, 5, nil, func(w *wideScript) {
-		for _, name := range someNames(12) { // These have their homes on many shards.
-			w.operator.must(w.task, wire.Request{Op: wire.OpOut, Tuples: wire.Schedule{}.AppendGroup(nil, encode("last", 1), encode(name, 1))})
-		}
-		require.Zero(t, w.cancelBesideADeadHome("last", encode(tuple.String, tuple.Int)))
-	})
+func TestACancelStartsNoLastJobThatItMatchesWhileThatShardIsDown(t *testing.T) {
+	for name, schedule := range map[string]wire.Schedule{"waiting members": {}, "delayed members": {DelayMillis: 3600_000}} {
+		t.Run(name, func(t *testing.T) {
+			playWideScript(t, 5, nil, func(w *wideScript) {
+				for _, name := range someNames(12) { // These have their homes on many shards.
+					w.operator.must(w.task, wire.Request{Op: wire.OpOut, Tuples: schedule.AppendGroup(nil, encode("last", 1), encode(name, 1))})
+				}
+				require.Positive(t, w.cancelBesideADeadHome("last", encode(tuple.String, tuple.Int)), "the live shards' members are left")
+				for _, v := range w.servers {
+					if v.outages > 0 {
+						v.outages--
+						v.start()
+					}
+				}
+				w.mend(w.task)
+				w.task.Sleep(10*time.Second, 10*time.Second)
+				require.Zero(t, w.operator.mustInsist(w.task, wire.Request{Op: wire.OpCount, Space: w.space, Pattern: encode("last", 1)}).Count, "last jobs have started")
+			})
+		})
+	}
 }
 
 func TestAMoveLeavesWhatAnotherHasMovedOnBeforeItsLastStep(t *testing.T) {

@@ -84,8 +84,10 @@ func firstPlace(r *kernel.Request, shard uint32) command.Place {
 type progress struct {
 	places map[uint32]command.Place
 	count  uint64
-	// target is the space that a move was begun for, or 0. It follows the places in a cursor, where release 0.6 ignores it.
-	target uint64
+	// target is the space that a move was begun for, or 0, and version the cluster's at the first request.
+	// They follow the places in a cursor, where release 0.6 ignores them.
+	target  uint64
+	version uint32
 }
 
 func (p *progress) hear(shard uint32, a *command.Answer) {
@@ -117,23 +119,29 @@ func (p *progress) reply() *wire.Reply {
 		bytes += len(places[i].Cursor)
 	}
 	cursor := wire.Append([]byte{ProgressMark}, &command.Progress{Places: places})
-	if p.target != 0 {
-		cursor = binary.AppendUvarint(cursor, p.target)
-	}
-	return &wire.Reply{Count: p.count, Cursor: cursor}
+	return &wire.Reply{Count: p.count, Cursor: binary.AppendUvarint(binary.AppendUvarint(cursor, p.target), uint64(p.version))}
 }
 
 // duePlaces returns those that the next step goes on from. Silent shards come last, so that they hold up no other.
-// A cancel leaves members of groups until all delayed matches have gone, since removing them would start their last jobs.
-func duePlaces(places []command.Place) []command.Place {
-	due := slices.Clone(places)
-	if slices.ContainsFunc(places, func(p command.Place) bool { return p.IsDelayed }) {
+// A cancel leaves waiting members of groups until the delayed matches have gone, so that it counts their last jobs,
+// which would otherwise go with them. Before version 7 those would start instead, so it then waits even for a silent shard.
+func (p *progress) duePlaces() []command.Place {
+	due := p.unfinished()
+	if p.version >= wire.Version7 {
+		due = withoutSilent(due)
+	}
+	if slices.ContainsFunc(due, func(p command.Place) bool { return p.IsDelayed }) {
 		due = slices.DeleteFunc(due, func(p command.Place) bool { return p.HasNotes && !p.IsDelayed })
 	}
-	if slices.ContainsFunc(due, func(p command.Place) bool { return !p.IsSilent }) {
-		due = slices.DeleteFunc(due, func(p command.Place) bool { return p.IsSilent })
+	return withoutSilent(due)
+}
+
+// withoutSilent returns all the places if all are silent.
+func withoutSilent(places []command.Place) []command.Place {
+	if slices.ContainsFunc(places, func(p command.Place) bool { return !p.IsSilent }) {
+		return slices.DeleteFunc(places, func(p command.Place) bool { return p.IsSilent })
 	}
-	return due
+	return places
 }
 
 // scouting is the first request, which finds the shards that have matches.
@@ -149,7 +157,7 @@ func (o *scouting) Start() {
 		o.OnCancel()
 		return
 	}
-	o.progress.places, o.progress.target = map[uint32]command.Place{}, o.ToSpace
+	o.progress = progress{places: map[uint32]command.Place{}, target: o.ToSpace, version: o.Gateway.ClusterVersion()}
 	o.shards = kernel.Sweep{Request: &o.Request, Span: o.KnownSpan(), IsSmall: true, Done: func() { o.Reply(o.progress.reply()) }}
 	o.shards.Ask = func(shard uint32) {
 		o.ask(shard, func(a *command.Answer) {
@@ -190,7 +198,7 @@ func (o *scouting) passOverSilent() {
 		}
 	}
 	isLive := func(p command.Place) bool { return !p.IsSilent }
-	if awaitsOnlySilent() && slices.ContainsFunc(duePlaces(o.progress.unfinished()), isLive) {
+	if awaitsOnlySilent() && slices.ContainsFunc(o.progress.duePlaces(), isLive) {
 		o.Reply(o.progress.reply())
 	} else {
 		o.Later(scoutPoll, o.passOverSilent)
@@ -216,8 +224,9 @@ func (o *step) Validate(*kernel.Preparer) error {
 	if err != nil || o.Cursor[0] != ProgressMark || len(cursor.Places) == 0 {
 		return errStepCursor
 	}
-	target, _ := binary.Uvarint(rest)
-	o.progress.target = cmp.Or(target, o.ToSpace)
+	target, size := binary.Uvarint(rest)
+	version, _ := binary.Uvarint(rest[max(size, 0):])
+	o.progress.target, o.progress.version = cmp.Or(target, o.ToSpace), uint32(version)
 	o.progress.places, o.pending, o.failures = map[uint32]command.Place{}, map[uint32]bool{}, map[uint32]command.Outcome{}
 	for _, place := range cursor.Places {
 		if !o.mayReach(place) {
@@ -225,7 +234,7 @@ func (o *step) Validate(*kernel.Preparer) error {
 		}
 		o.progress.places[place.Shard] = place
 	}
-	due := duePlaces(o.progress.unfinished())
+	due := o.progress.duePlaces()
 	for _, place := range due[:min(len(due), int(max(o.Max, 1)))] {
 		o.pending[place.Shard] = true
 	}

@@ -66,6 +66,8 @@ type EndedMembers struct {
 type GroupReport struct {
 	Space  uint64
 	Groups []GroupChange
+	// Cancelled is the pattern of the cancel that has removed the members, if they were in Space. It follows the array, from version 7 on.
+	Cancelled []byte `msg:"-"`
 }
 
 // GroupChange is negative for members that have ended.
@@ -113,7 +115,7 @@ func (l *Message) hasTag(tag byte) bool { return len(l.Parcel) > 0 && l.Parcel[0
 
 // Message returns the one that carries the report.
 func (r *GroupReport) Message(shard uint32, space uint64) Message {
-	return Message{Shard: shard, Space: space, Parcel: wire.Append([]byte{groupReportTag}, r)}
+	return Message{Shard: shard, Space: space, Parcel: append(wire.Append([]byte{groupReportTag}, r), r.Cancelled...)}
 }
 
 // OldMessage is Message for version 4, which has an Ended wherever that says the same.
@@ -139,7 +141,7 @@ func (l *Message) IsSlow() bool {
 // GroupReport decodes a message that IsGroupReport.
 func (l *Message) GroupReport() (r GroupReport, err error) {
 	if l.hasTag(groupReportTag) {
-		_, err = r.UnmarshalMsg(l.Parcel[1:])
+		r.Cancelled, err = r.UnmarshalMsg(l.Parcel[1:])
 		return r, err
 	}
 	var ended Ended

@@ -79,6 +79,10 @@ func (l *leader) admitsToLog(c *call) bool {
 		l.match.DropPick(&c.matching)
 		c.refuse(command.OverQuota, c.ShippingRefusal())
 	}
+	if take, isTake := c.Command.(*command.Take); isTake && c.IsShipping() && c.Pick != nil {
+		a := l.quotas.Of(take.Move.Space)
+		return a == nil || l.admitsShipment(c, a)
+	}
 	switch a := l.quotas.Of(c.Space); {
 	case a == nil:
 	case c.Kind.Growth() == command.ByMatch:
@@ -105,7 +109,9 @@ func (l *leader) noteGrowth(c *call, outcome *command.Outcome) {
 			l.quotas.Of(asked.Messages[i].Space).NoteChange()
 		}
 	}
-	c.grant.Release()
+	if !c.IsShipping() || outcome.Status != command.Undecided { // A shipment that was only announced keeps its room.
+		c.grant.Release()
+	}
 	l.quotas.Of(command.OwnSpace(c.Space)).NoteChange()
 }
 

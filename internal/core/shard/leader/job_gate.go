@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -40,14 +41,18 @@ func (l *leader) withholdJobsForTag(c *call) {
 	if !c.hasPickedJobs() {
 		return
 	}
-	if refusal := l.refusalOfTag(c.Space, c.Pick.Signature, c.Lease.Tag); refusal != "" {
+	refusal := l.refusalOfTag(c.Space, c.Pick.Signature, c.Lease.Tag)
+	for _, more := range c.Pick.More {
+		refusal = cmp.Or(refusal, l.refusalOfTag(c.Space, more.Signature, c.Lease.Tag))
+	}
+	if refusal != "" {
 		l.withholdJobs(c, command.WrongTag, refusal)
 	}
 }
 
 // withholdJobsForMemory is for a node whose claims have used their share of its memory.
 func (l *leader) withholdJobsForMemory(c *call) {
-	if c.hasPickedJobs() && !l.host.useReserve(c.Space, machine.ClaimMemory(c.PickedCount(), int(c.Pick.Bytes))) {
+	if c.hasPickedJobs() && !l.host.useReserve(c.Space, machine.ClaimMemory(c.PickedSize())) {
 		l.withholdJobs(c, command.Refused, "")
 	}
 }

@@ -114,7 +114,7 @@ func (l *leader) grantTurn(c *call) { c.Answer(command.Outcome{Status: command.D
 func (l *leader) serveShip(c *call, asked *command.Ship) {
 	take := l.newCall(&asked.Take)
 	take.Ticket, take.Arrival, take.step = c.Ticket, c.Arrival, c.step
-	if a := l.quotas.Of(asked.Move.Space); a != nil && take.step != nil { // It was admitted without a size, on all its shards at once.
+	if a := l.quotas.Of(asked.Move.Space); a != nil && take.step != nil { // The batches of all its shards should fit together.
 		take.step.Narrow(a.Headroom())
 	}
 	take.BeginShipping(asked, c.refusal, take.step.walks())

@@ -84,6 +84,9 @@ func (m *Machine) takeFromBag(c *command.Take, pick *command.Pick) command.Outco
 	if haul.Count > 0 && c.Lease == nil {
 		m.noteMatched(bag, c.Pattern, stages.ByTake)
 	}
+	if c.Move.Discards() || c.Area.Whole() == wire.Delayed && c.Move == nil { // Only a cancel takes delayed tuples.
+		m.Groups.NoteCancel(c.Pattern)
+	}
 	switch {
 	case haul.Count == 0:
 	case c.Move.Discards():

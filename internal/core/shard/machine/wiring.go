@@ -34,6 +34,12 @@ func (k kernel) CopyMatch(bag store.BagKey, seq uint64, match []byte, page *comm
 
 func (k kernel) Decided(c *command.Request) command.Outcome { return k.m.Requests.Decided(c) }
 
+func (k kernel) Discard(bag store.BagKey, seq uint64) {
+	var haul command.Outcome
+	k.m.remove(bag, command.Span{First: seq, End: seq + 1}, &haul)
+	k.m.Tallies.TallyRemoval(bag, haul.Count)
+}
+
 func (k kernel) EachClaimedNote(visit func(space uint64, note *wire.Note, count int)) {
 	k.m.eachClaimedNote(visit)
 }

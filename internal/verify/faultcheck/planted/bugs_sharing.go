@@ -29,6 +29,16 @@ var sharingBugs = []Bug{
 		test:  leaderTest("TestALeaderWithoutTheCatalogKeepsAPause"),
 	},
 	{
+		Name:  "tag-gate-sees-only-the-first-bag",
+		edits: []edit{{leaderDir + "job_gate.go", "range c.Pick.More {", "range c.Pick.More[:0] {"}},
+		test:  goTest{simulation, "TestABatchHasNoJobOfABagThatRequiresAnotherTag", "while its bag required"},
+	},
+	{
+		Name:  "moves-only-read-a-quotas-room",
+		edits: []edit{{leaderDir + "shipping_room.go", "if lack <= 0 ||", "if true ||"}},
+		test:  goTest{simulation, "TestMovesAtOnceShareTheRoomOfAQuota", "past its quota"},
+	},
+	{
 		Name:   "full-space-takes-more",
 		edits:  []edit{{leaderDir + "quota/allowance.go", "size < a.limit && ", ""}},
 		faults: "", flags: []string{"--workloads=quotas"}, breaks: []verdict.Promise{verdict.WithinQuota},

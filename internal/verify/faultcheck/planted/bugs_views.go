@@ -66,8 +66,8 @@ var viewBugs = []Bug{
 	},
 	{
 		Name:  "cancel-starts-a-last-job",
-		edits: []edit{{gatewayDir + "bulk/steps.go", "return p.HasNotes && !p.IsDelayed", "return false"}},
-		test:  goTest{"./internal/verify/sim", "TestTheStepsOfACancelLeaveMembersWhileTheyCannotRemoveTheirLastJob", "Should be zero"},
+		edits: []edit{{machineDir + "groups/cancels.go", "st.departures.cancelled = pattern", "_ = pattern"}},
+		test:  goTest{"./internal/verify/sim", "TestACancelStartsNoLastJobThatItMatchesWhileThatShardIsDown", "last jobs have started"},
 	},
 	{
 		Name:  "requeue-chases-jobs-that-are-parked-again",

@@ -55,6 +55,9 @@ func (c *Call) BeginShipping(asked *command.Ship, refusal string, isWalked bool)
 	c.shipping = &shipping{shipment: c.Term.Env.Random() | 1, stopsAtLoads: asked.StopsAtLoads, refusal: refusal, isWalked: isWalked}
 }
 
+// IsShipping reports whether the call has been a Ship.
+func (c *Call) IsShipping() bool { return c.shipping != nil }
+
 // ShippingRefusal says why a move may not take its matches to their space. It is empty for any other call.
 func (c *Call) ShippingRefusal() string {
 	if c.shipping == nil {

@@ -116,7 +116,7 @@ func (l *Leader) Decided(c *Call) command.Outcome {
 // answerRetry gives a recorded outcome. A later leader may have had a named take's tuples
 // acknowledged, so those are looked up again behind a read barrier.
 func (l *Leader) answerRetry(c *Call, outcome command.Outcome) {
-	l.StopShipping(c)
+	c.Owner.Release()
 	l.payAgain(c, &outcome)
 	switch {
 	case c.Kind == command.KindTake && c.IsNamed() && len(outcome.Tuples) > 0:
@@ -310,12 +310,22 @@ func (c *Call) DescribeTake(asked *command.Take) {
 // DescribeUpdate sets what the call looks for.
 func (c *Call) DescribeUpdate(asked *command.Update) { c.Pattern = asked.Update.Pattern }
 
-// PickedCount is how many tuples the call has picked, or at most will.
-func (c *Call) PickedCount() int {
+// PickedSize is how many tuples the call has picked in all its bags, or at most will, and their bytes. It must have a Pick.
+func (c *Call) PickedSize() (count, bytes int) {
 	if c.held == nil {
-		return c.want
+		return c.want, int(c.Pick.Bytes)
 	}
-	return c.held.count
+	count, bytes = c.held.count, int(c.Pick.Bytes)
+	for _, part := range c.held.more {
+		count, bytes = count+part.count, bytes+part.bytes-part.bytesBefore
+	}
+	return count, bytes
+}
+
+// PickAgainLater frees the tuples of a call that is to wait, and then to pick at most so many.
+func (l *Leader) PickAgainLater(c *Call, most int) {
+	l.Abandon(c)
+	c.Pick, c.pickedBytes, c.want = nil, 0, most
 }
 
 // DropPick frees the tuples of a call that is to be logged without them.

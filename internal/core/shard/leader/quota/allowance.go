@@ -105,6 +105,9 @@ func (a *Allowance) fits(size, bytes int64) bool {
 	return size < a.limit && size+bytes <= a.limit+a.limit/limits.QuotaWriteMargin
 }
 
+// Limit is the quota.
+func (a *Allowance) Limit() int64 { return a.limit }
+
 // Headroom is how much more the space may hold before it has passed its margin, as far as this shard has heard.
 func (a *Allowance) Headroom() int64 {
 	return max(0, a.limit+a.limit/limits.QuotaWriteMargin-a.most(a.own()))

@@ -79,6 +79,7 @@ func (st *State) storeLastJob(bag store.BagKey, group command.FanIn, job []byte)
 	// A finish that a recovery has taken back may write its group again.
 	if st.recount.Base == 0 || st.group(bag.Space(), group.ID).Bag == "" {
 		change.Bag, change.Seq = string(bag), st.delays.InsertHeld(bag, job)
+		st.applyEarlyCancels(bag, change.Seq, group.ID)
 	}
 	st.changeGroup(bag.Space(), group.ID, change)
 }
@@ -146,8 +147,9 @@ func (st *State) EndDelivery() {
 
 // HearPostedReport applies a report that has come in a message, unless a recount has made it obsolete.
 func (st *State) HearPostedReport(message *command.Message, id base.MessageID) {
-	if !st.isUncounted {
-		st.hearReport(reportOf(message), id)
+	report := reportOf(message)
+	if st.discardLastJobs(&report); !st.isUncounted {
+		st.hearReport(report, id)
 	}
 }
 

@@ -1,6 +1,8 @@
 package groups
 
 import (
+	"slices"
+
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/machine/base"
 )
@@ -9,7 +11,7 @@ import (
 
 // These records and keys are part of the stored format.
 
-//msgp:tuple groupRecord ReportRecord EarlyRecord TakenRecord RecountRecord Taker
+//msgp:tuple groupRecord cancelsRecord ReportRecord EarlyRecord TakenRecord RecountRecord Taker
 
 // groupRecord is a group of jobs. Bag and Seq are its last job's, once that has arrived.
 type groupRecord struct {
@@ -17,6 +19,18 @@ type groupRecord struct {
 	Bag  string
 	Seq  uint64
 }
+
+// cancelsRecord has the patterns of the cancels that have removed members of a group whose last job has yet to arrive.
+type cancelsRecord struct{ Patterns []string }
+
+func (r *cancelsRecord) add(pattern []byte) {
+	if !slices.Contains(r.Patterns, string(pattern)) {
+		r.Patterns = append(r.Patterns, string(pattern))
+	}
+}
+
+// cancelsPrefix begins the key of such a record, which ends in the group's ID.
+const cancelsPrefix = "gc"
 
 // ReportRecord tells of ended members, once the messages of their finish have arrived.
 type ReportRecord struct {

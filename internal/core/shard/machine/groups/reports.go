@@ -26,6 +26,8 @@ type departures struct {
 	bags   map[store.BagKey]bool
 	// taker is set if the command is a take that may be undone.
 	taker *command.Request
+	// cancelled is its pattern if the command is a cancel.
+	cancelled []byte
 }
 
 // reportPath leads from the space of some members to the space and shard of their last job.
@@ -127,7 +129,7 @@ func (st *State) ReportDepartures(finished Finished, after []command.Receipt) {
 		if posted.Message.Space != path.from {
 			posted = d.asWork(path.from, finished)
 		}
-		for _, posted.Message = range st.reportMessages(path, byPath[path]) {
+		for _, posted.Message = range st.reportMessages(path, byPath[path], d.cancelled) {
 			switch {
 			case d.taker != nil:
 				st.holdForUndo(d.taker, posted)
@@ -140,12 +142,15 @@ func (st *State) ReportDepartures(finished Finished, after []command.Receipt) {
 	}
 }
 
-func (st *State) reportMessages(path reportPath, changes []command.GroupChange) (messages []command.Message) {
+func (st *State) reportMessages(path reportPath, changes []command.GroupChange, cancelled []byte) (messages []command.Message) {
 	if st.Version() < wire.Version5 {
 		return append(messages, (&command.GroupReport{Space: path.to, Groups: changes}).OldMessage(path.shard, path.from))
 	}
+	if path.from != path.to {
+		cancelled = nil
+	}
 	for some := range slices.Chunk(changes, GroupsPerReport) {
-		messages = append(messages, (&command.GroupReport{Space: path.to, Groups: some}).Message(path.shard, path.from))
+		messages = append(messages, (&command.GroupReport{Space: path.to, Groups: some, Cancelled: cancelled}).Message(path.shard, path.from))
 	}
 	return messages
 }
@@ -155,6 +160,7 @@ func (st *State) sendReport(posted base.Posted) {
 	switch report := reportOf(&posted.Message); {
 	case st.Dropped(report.Space):
 	case posted.Message.Shard == st.ShardID && st.recount.Stage != 1 && !st.isEarly(report): // A recount's are too many for one entry.
+		st.discardLastJobs(&report)
 		st.hearReport(report, base.MessageID{})
 	default:
 		st.outbox.PostUnawaited(posted)

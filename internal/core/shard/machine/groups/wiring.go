@@ -10,6 +10,7 @@ import (
 
 // Kernel is what this package needs of the machine's kernel.
 type Kernel interface {
+	Discard(bag store.BagKey, seq uint64)
 	EachClaimedNote(visit func(space uint64, note *wire.Note, count int))
 	EachStoredNote(space uint64, visit func(key string, note *wire.Note, count int))
 	Insert(bag store.BagKey, count int, batch []byte) (first uint64)
