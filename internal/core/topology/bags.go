@@ -76,7 +76,12 @@ func (v *View) RequiresTags(space uint64) bool { return v.bags[space].requiresTa
 
 // Intent returns a bag's latest, if that is open or was refused.
 func (v *View) Intent(space uint64, signature tuple.Signature) admin.Intent {
-	return new(v.bags[space].records[string(signature)]).Record().Intent
+	return v.BagRecord(space, signature).Intent
+}
+
+// BagRecord returns all that the catalog has on a bag, which may be nothing.
+func (v *View) BagRecord(space uint64, signature tuple.Signature) admin.BagRecord {
+	return new(v.bags[space].records[string(signature)]).Record()
 }
 
 // IsListed reports whether the catalog lists a bag as wide. A bag may be wide before it is listed.

@@ -126,7 +126,7 @@ func (e Export) noteDiscards(ctx context.Context) error {
 	if sure := sort.Search(len(r.best), func(i int) bool {
 		return compare(ranked{r.best[i].rank, r.best[i].rounding, nil}, ranked{rank, rounding, nil}) > 0
 	}); sure < r.keep {
-		e.Note(fmt.Sprintf(wire.DiscardNote, notation.AppendPlain(nil, &value), sure))
+		e.Note(notation.DiscardNote(order, best, sure))
 	}
 	return nil
 }

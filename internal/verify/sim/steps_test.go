@@ -258,13 +258,7 @@ func TestACancelStartsNoLastJobThatItMatchesWhileThatShardIsDown(t *testing.T) {
 					w.operator.must(w.task, wire.Request{Op: wire.OpOut, Tuples: schedule.AppendGroup(nil, encode("last", 1), encode(name, 1))})
 				}
 				require.Positive(t, w.cancelBesideADeadHome("last", encode(tuple.String, tuple.Int)), "the live shards' members are left")
-				for _, v := range w.servers {
-					if v.outages > 0 {
-						v.outages--
-						v.start()
-					}
-				}
-				w.mend(w.task)
+				w.restartAll()
 				w.task.Sleep(10*time.Second, 10*time.Second)
 				require.Zero(t, w.operator.mustInsist(w.task, wire.Request{Op: wire.OpCount, Space: w.space, Pattern: encode("last", 1)}).Count, "last jobs have started")
 			})

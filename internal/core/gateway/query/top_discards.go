@@ -1,7 +1,6 @@
 package query
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/shardline/shardline/internal/protocol/notation"
@@ -24,7 +23,7 @@ func (o *top) noteDiscards(reply *wire.Reply) {
 		sure++
 	}
 	if sure < o.most() {
-		reply.Message = fmt.Sprintf(wire.DiscardNote, notation.AppendPlain(nil, &value), sure)
+		reply.Message = notation.DiscardNote(ranking, o.bestDiscarded, sure)
 	}
 }
 

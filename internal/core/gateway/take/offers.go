@@ -37,6 +37,11 @@ func (g *Room) offerToTakers(key kernel.QueryKey, count int, shard uint32, token
 	var takers []*openTake
 	for p := g.pools[key]; p != nil && p.takers.Len() > 0 && len(takers) < count; {
 		t := p.takers.Front().Value.(*openTake)
+		if t.Name != "" && g.Links.IsStuck(t.HomeShard()) { // It could not use the match, and would only keep it from the others.
+			t.stopListening()
+			t.awaitsHome = true
+			continue
+		}
 		takers, t.offeredAt = append(takers, t), g.Env.Now()
 		t.offer(shard, token)
 		if t.state != offered { // A named take needs no answer from its client.

@@ -66,6 +66,8 @@ type openTake struct {
 	shard uint32
 	// offeredAt is when it was last offered a reservation.
 	offeredAt time.Duration
+	// awaitsHome is set on a named take that has left its pool until its home shard answers again.
+	awaitsHome bool
 	// sawMatchAt is when its probe first found a match since it joined its pool, or zero.
 	sawMatchAt time.Duration
 	// While it is listening, it has a place in a pool, and perhaps a seat in a probe.
@@ -197,7 +199,7 @@ func (t *openTake) startClaim() {
 }
 
 func (t *openTake) listen() {
-	t.state = listening
+	t.state, t.awaitsHome = listening, false
 	if t.Cancel || t.isOverdue && (!t.Span.IsDirected() || t.PassesOverPaused()) {
 		t.giveUp(command.Cancelled)
 		return
@@ -437,7 +439,7 @@ func (t *openTake) pollHome(attempt uint32) {
 			return
 		}
 		t.Call(t.HomeShard(), &command.Home{Request: t.NamedIdentity()}, func(a *command.Answer) {
-			if a.Outcome.Status == command.Done && a.Outcome.Attempt <= attempt && !a.Outcome.Directed {
+			if a.Outcome.Status == command.Done && a.Outcome.Attempt <= attempt && !a.Outcome.Directed && !t.awaitsHome {
 				t.pollHome(attempt)
 				return
 			}

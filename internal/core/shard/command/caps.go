@@ -31,7 +31,7 @@ type Trim struct {
 type BarClaims struct {
 	Bag
 	After uint64
-	// In version 5, Attempt names the bar, and Lifts takes it away again.
+	// In version 5, Attempt names the bar, and Lifts takes it away again. From version 7 on, Lifts ends the bars up to After.
 	Attempt uint64
 	Lifts   bool
 }

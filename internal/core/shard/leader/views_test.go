@@ -435,3 +435,18 @@ func TestAMoveDoesNotWaitForAPileOfUnfinishedScans(t *testing.T) {
 		})
 	}
 }
+
+func TestTheLastPageOfAScanCanBeAskedForAgainAfterMinutes(t *testing.T) {
+	s := newSteered(t, 1, 30)
+	scan := command.Scan{Query: queryOf(steeredPatterns[1]), Max: 20}
+	page := s.do(&scan)
+	for len(page.Cursor) > 0 {
+		scan.Cursor = page.Cursor
+		page = s.do(&scan)
+	}
+	s.do(s.request(addOne("b", 25)))
+	s.pass(9*time.Minute, time.Minute)
+	again := s.do(&scan)
+	require.Empty(t, again.Outcome.Code)
+	require.Equal(t, identities(itemsOf(page)), identities(itemsOf(again)))
+}

@@ -66,7 +66,7 @@ func (l *Leader) Tick() {
 	for _, v := range l.votes {
 		l.reportVote(v)
 	}
-	if !l.isTrimmed {
+	if l.liftOrphanBars(); !l.isTrimmed {
 		l.TrimNext()
 	}
 }

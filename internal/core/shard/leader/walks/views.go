@@ -18,9 +18,9 @@ import (
 // dropped. Without its view a scan goes on if no match can have been replaced since it began, and is refused otherwise.
 
 const (
-	// A view lasts for viewIdle after its latest page. Once all its pages are served, viewLinger is for a lost reply's retry.
-	viewIdle, viewLinger = 10 * time.Minute, 10 * time.Second
-	viewSweepEvery       = 100 * time.Millisecond
+	// A view lasts for viewIdle after its latest page, even the last, whose reply may be lost. Those that are served go first if room is short.
+	viewIdle       = 10 * time.Minute
+	viewSweepEvery = 100 * time.Millisecond
 	// A node's views may take this part of its memory. Then moves wait for up to moveHold in all, and updates, which never wait, may add half as much again.
 	viewsShare, moveHold = 8, 20 * time.Second
 	// No move waits for a view that has been neither read nor named by its reader's gateway for viewAbandoned.
@@ -309,8 +309,7 @@ func (l *Leader) tickViews() {
 	}
 	s.sweepAt = l.Now() + viewSweepEvery
 	l.dropViews(func(v *view) bool {
-		idle := l.Now() - v.readAt
-		return idle > viewIdle || idle > viewLinger && v.isServed() || l.Machine.Dropped(v.Name.Space) ||
+		return l.Now()-v.readAt > viewIdle || l.Machine.Dropped(v.Name.Space) ||
 			v.IsLogged && v.HasCopies() && l.OutOfRoom(l.Shard)
 	})
 	l.limitViews()

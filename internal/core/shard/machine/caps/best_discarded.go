@@ -11,6 +11,7 @@ import (
 
 // A cap drops a tuple because N others are better. If those are then taken, the bag no longer has the best of all that were
 // written. So each bag remembers its best discarded value, which a top compares with its answer.
+// What an earlier cap with another ranking has discarded may have had any value.
 
 // noteDiscard takes the rank of a tuple that b's cap drops or keeps out.
 func (b *cappedBag) noteDiscard(rank uint64) {
@@ -29,7 +30,7 @@ func (b *cappedBag) discardIndex(field uint32, isLowest bool) int {
 	return slices.IndexFunc(b.bestDiscards, func(d BestDiscard) bool { return d.Field == field && d.Lowest == isLowest })
 }
 
-// BestDiscarded returns, as a tuple of one field, the best value that a cap with this ranking has discarded from the
+// BestDiscarded returns, as a tuple of one field, the best value that caps may have discarded from the
 // bags that a pattern could match. It returns nil if there is none.
 func (st *State) BestDiscarded(space uint64, pattern *tuple.Pattern, ranking tuple.Ranking) (best []byte) {
 	var bags []store.BagKey
@@ -41,9 +42,14 @@ func (st *State) BestDiscarded(space uint64, pattern *tuple.Pattern, ranking tup
 	slices.Sort(bags)
 	for _, key := range bags {
 		b := st.byBag[key]
-		if i := b.discardIndex(uint32(ranking.Field), ranking.Lowest); i >= 0 {
-			kind := tuple.Kind(key.Signature().Shape()[1+ranking.Field])
-			best = ranking.BetterValue(best, ranking.Rank(tuple.Ordinal(b.bestDiscards[i].Rank)).Tuple(kind))
+		kind := tuple.Kind(key.Signature().Shape()[1+ranking.Field])
+		for _, d := range b.bestDiscards {
+			switch isInForce := b.Keep > 0 && d.Field == b.Field && d.Lowest == b.Lowest; {
+			case d.Field == uint32(ranking.Field) && d.Lowest == ranking.Lowest:
+				best = ranking.BetterValue(best, ranking.Rank(tuple.Ordinal(d.Rank)).Tuple(kind))
+			case !isInForce:
+				best = ranking.BetterValue(best, wire.UnknownDiscard(ranking, kind))
+			}
 		}
 	}
 	return best

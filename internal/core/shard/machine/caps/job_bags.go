@@ -73,6 +73,8 @@ func (st *State) BarClaims(c *command.BarClaims, _ *command.Decision) command.Ou
 		return st.barClaimsForGateway(c)
 	case st.Dropped(c.Space):
 		return command.SpaceDropped()
+	case c.Lifts && st.Version() >= wire.Version7:
+		j.endBars(bag, c.After+1)
 	case st.wasClaimedFrom(bag):
 		return command.Outcome{Status: command.Missed}
 	case st.Cap(bag).Serial <= c.After:
@@ -101,6 +103,9 @@ func (st *State) barClaimsForGateway(c *command.BarClaims) command.Outcome {
 	}
 	return command.Outcome{Status: command.Done}
 }
+
+// Bars returns those in force. The slice is valid until the next command.
+func (st *State) Bars() []BarRecord { return st.jobBags.bars }
 
 // endBars removes those that a cap with this serial replaces.
 func (j *jobBags) endBars(bag store.BagKey, serial uint64) {
