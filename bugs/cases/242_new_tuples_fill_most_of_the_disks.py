@@ -31,7 +31,13 @@ with Cluster("--log-size", "4MiB", shards=1, dirs=disks) as c:
             c.http().must("out", tuple=[kind, {"bytes": noise}])
             if kind == "passing":
                 h = c.http()
-                h.must("cancel", pattern=[kind, ANY], max=1, id=os.urandom(8).hex(), space_id=h.space_id())
+                h.must(
+                    "cancel",
+                    pattern=[kind, ANY],
+                    max=1,
+                    id=os.urandom(8).hex(),
+                    space_id=h.space_id(),
+                )
     time.sleep(2)
     for i in 0, 1:
         c.kill(i)

@@ -22,6 +22,6 @@ def census(h, kinds):
 
 def rehearse(h):
     write(h, "rehearsed", 300)
-    cancel = {"pattern": [STRING, "job", INT], "max": 1, "timeout_ms": 8000, "space_id": h.space_id()}
-    while h.must("cancel", **cancel, id=os.urandom(8).hex())["removed"]:
+    cancel = {"pattern": [STRING, "job", INT], "max": 1, "space_id": h.space_id()}
+    while h.must("cancel", **cancel, timeout_ms=8000, id=os.urandom(8).hex())["removed"]:
         pass
