@@ -1,6 +1,7 @@
 // Package gate lets a job's program see the results of its slot's earlier jobs, which its worker stores in the
 // background. The worker listens on a socket, and the program's client asks there before each call that has
-// a pattern. A job also hands its saves to the worker there. docs/reference/persistent.md specifies the exchanges.
+// a pattern. A job also hands its saves to the worker there, and tells it of the cluster's trouble.
+// docs/reference/persistent.md specifies the exchanges.
 package gate
 
 import (
@@ -50,12 +51,17 @@ func Concerns(request *wire.Request) bool {
 
 // Await waits until the worker hides nothing that a request could match. It does not wait if the worker is gone or out of reach.
 func (c *Client) Await(ctx context.Context, space string, request *wire.Request) error {
+	return c.ask(ctx, c.question(space, request))
+}
+
+// ask sends a message, and waits for its answer.
+func (c *Client) ask(ctx context.Context, message []byte) error {
 	conn, err := c.connect()
 	if conn == nil {
 		return err
 	}
 	keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
-	if _, err = conn.Write(c.question(space, request)); err == nil {
+	if _, err = conn.Write(message); err == nil {
 		_, err = conn.reader.Read(conn)
 	}
 	c.mu.Lock()

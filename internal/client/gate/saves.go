@@ -66,6 +66,9 @@ func (p *parts) Read(into []byte) (n int, err error) {
 func (s *Server) answerSave(ctx context.Context, slot int, state *parts, answer *workmsg.Writer) {
 	err := s.save(ctx, Save{slot, state.last.Claim, state.last.Wait, state})
 	_, _ = io.Copy(io.Discard, state) // The caller listens only once it has sent all.
+	if errcode.IsTrouble(err) {
+		s.hear(slot, err)
+	}
 	if answer.Begin("saved"); err != nil {
 		code := errcode.Invalid
 		if known, ok := errors.AsType[*errcode.Error](err); ok {

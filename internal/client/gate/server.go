@@ -1,8 +1,10 @@
 package gate
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -43,6 +45,7 @@ type Server struct {
 	secret string
 	await  func(context.Context, Question) error
 	save   func(context.Context, Save) error
+	hear   func(slot int, trouble error)
 	// strangers counts the connections of other users that have yet to show a key.
 	strangers atomic.Int32
 	// Close stops serving, which lets every caller go on.
@@ -50,9 +53,10 @@ type Server struct {
 }
 
 // Listen serves a gate. It answers a question once await has returned nil for it, and a save with what save returns.
-func Listen(await func(context.Context, Question) error, save func(context.Context, Save) error) (*Server, error) {
+// It calls hear, which must not wait, when a job has met the cluster's trouble, also in a save.
+func Listen(await func(context.Context, Question) error, save func(context.Context, Save) error, hear func(slot int, trouble error)) (*Server, error) {
 	// An abstract name needs no writable folder, and leaves nothing behind.
-	s := &Server{addr: "@shardline-gate-" + rand.Text(), secret: rand.Text() + "-", await: await, save: save}
+	s := &Server{addr: "@shardline-gate-" + rand.Text(), secret: rand.Text() + "-", await: await, save: save, hear: hear}
 	if runtime.GOOS != "linux" {
 		s.addr = "/tmp/" + s.addr[1:] // TMPDIR may be too long for a socket's name
 	}
@@ -116,6 +120,9 @@ func (s *Server) serve(ctx context.Context, conn net.Conn, isTrusted bool) {
 			answer.Begin("synced")
 		case ok && m.Type == "save":
 			s.answerSave(ctx, slot, &parts{conn: conn, reader: reader, last: *m}, answer)
+		case ok && m.Type == "trouble":
+			s.hear(slot, errors.New(cmp.Or(m.Error, "its program gave no reason")))
+			answer.Begin("noted")
 		default:
 			return
 		}

@@ -367,6 +367,11 @@ func (b *batch) call(jobs []*claimed.Job) (answers []Answer, err error) {
 		}()
 		answers, err = b.Batches.Handle(ctx, jobs)
 		hasReturned = true
+		for i := range answers {
+			if answers[i].Err != nil {
+				answers[i].Err = handlingOf(ctx).excuseIfTroubled(answers[i].Err)
+			}
+		}
 		return nil, err
 	})
 	return answers, err

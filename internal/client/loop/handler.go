@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/client/history"
 	"github.com/shardline/shardline/internal/client/progress"
+	"github.com/shardline/shardline/internal/client/session"
 )
 
 // Handler does one job. An error fails the job, and comes without results.
@@ -96,6 +97,8 @@ type Slot struct {
 	stopRun context.CancelCauseFunc
 	// wasQueued is set if the running job came from the queue.
 	wasQueued bool
+	// trouble is the last that the slot's programs have told of; see trouble.go.
+	trouble atomic.Pointer[session.Trouble]
 }
 
 // handling is a handler's context.

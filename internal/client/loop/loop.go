@@ -558,7 +558,8 @@ func (l *loop) callHandler(claim *claimed.Job, others []*claimed.Job, slot *Slot
 			panic(panicked)
 		}
 	}()
-	return handle(h, claim.Tuple)
+	results, err = handle(h, claim.Tuple)
+	return results, h.excuseIfTroubled(err)
 }
 
 func (l *loop) handlerFailed(claim *claimed.Job, slot int, run jobRun, cause error) (verdict health.Verdict, err error) {

@@ -31,7 +31,7 @@ type unblamedError struct{ error }
 // TryElsewhere is for a handler whose job has failed, and has results that say so. If the job has a try left, and a worker
 // that has not had it, it returns the error that sends it there. Otherwise it returns nil, and those results should stand.
 func TryElsewhere(ctx context.Context, failure error) error {
-	if h := handlingOf(ctx); h.loop.isLastTry(h.claim) || h.claim.Failures+1 >= h.loop.survey(h.claim).Workers {
+	if h := handlingOf(ctx); h.trouble(failure) == nil && (h.loop.isLastTry(h.claim) || h.claim.Failures+1 >= h.loop.survey(h.claim).Workers) {
 		return nil
 	}
 	return elsewhereError{failure}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -11,7 +12,7 @@ import (
 )
 
 // A connection proves little, since its node may have lost the others, and a worker with long jobs makes no requests.
-// So a loop with an UnreachableLimit asks for a match of its pattern a few times in each limit.
+// So a loop with an UnreachableLimit asks the cluster a few times in each limit.
 const questionsInLimit = 4
 
 // ErrUnreachable ends a loop that has reached that limit. The loop's error also has the code "unavailable".
@@ -41,20 +42,37 @@ func runWhileReachable(ctx context.Context, space *Space, config Config) error {
 	}
 }
 
-// isAnswered reports whether the cluster answers within the limit. A refusal is an answer too.
+// isAnswered reports whether any part of the cluster answers within the limit. The first question needs every shard of
+// the loop's bag. If its answer is late, a shard of the loop's claims is asked too, and so is the catalog, which needs no shard.
 func isAnswered(ctx context.Context, space *Space, c *Config) bool {
-	ctx, cancel := context.WithTimeout(ctx, c.UnreachableLimit)
+	limited, cancel := context.WithTimeout(ctx, c.UnreachableLimit)
 	defer cancel()
+	asking, hear := context.WithCancel(limited)
+	defer hear()
 	if len(c.Spaces) > 0 {
 		space = space.Other(c.Spaces[0])
 	}
-	for {
-		_, err := space.callAtOnce(ctx, &wire.Request{Op: wire.OpRdp, Pattern: c.Stages[len(c.Stages)-1].Encoded})
-		if !errcode.Is(err, errcode.Timeout) && !errcode.Is(err, errcode.Unavailable) && !errcode.Is(err, errcode.OutcomeUnknown) {
-			return true
-		}
-		if !pace.Sleep(ctx, retryPause) {
-			return false
+	ask := func(after time.Duration, question func() *wire.Request) {
+		for ; pace.Sleep(asking, after); after = retryPause {
+			if request := question(); request != nil && isServed(asking, space, request) {
+				hear()
+			}
 		}
 	}
+	late := c.UnreachableLimit / questionsInLimit
+	go ask(0, func() *wire.Request { return &wire.Request{Op: wire.OpRdp, Pattern: c.Stages[len(c.Stages)-1].Encoded} })
+	go ask(late, space.Session.RenewalOfAnyClaim)
+	go ask(late, func() *wire.Request { return &wire.Request{Op: wire.OpSpace, Name: space.Name} })
+	<-asking.Done()
+	return limited.Err() == nil
+}
+
+// isServed counts a refusal as an answer too.
+func isServed(ctx context.Context, space *Space, request *wire.Request) bool {
+	call := space.callAtOnce
+	if request.Op == wire.OpSpace {
+		call = space.Session.Call
+	}
+	_, err := call(ctx, request)
+	return err == nil || errcode.From(err).Code.Refusal()
 }

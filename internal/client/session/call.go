@@ -142,6 +142,7 @@ func (s *Session) begin(ctx context.Context, request *wire.Request, mayWait bool
 
 func (s *Session) await(ctx context.Context, c *call) (wire.Reply, error) {
 	if err := s.awaitEnd(ctx, c); err != nil {
+		s.MeetTrouble(err)
 		return wire.Reply{}, err
 	}
 	reply, err := c.reply, c.err
@@ -152,6 +153,9 @@ func (s *Session) await(ctx context.Context, c *call) (wire.Reply, error) {
 		s.unlockAndFlushLater()
 	} else {
 		s.mu.Unlock()
+	}
+	if err != nil && errcode.IsTrouble(err) {
+		s.MeetTrouble(err)
 	}
 	return reply, err
 }

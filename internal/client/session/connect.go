@@ -67,6 +67,7 @@ func (s *Session) connect(ctx context.Context) (*connection, error) {
 				// This cannot wait for the round's end, since a node that is cut off would still take the old token.
 				hasNewToken = tokenRefused && s.rereadToken()
 			case errors.Is(err, context.DeadlineExceeded):
+				s.meetOutage(err)
 				handshake = min(2*handshake+rand.N(handshake), maxHandshake)
 				if !hasScouted && nodes > 2 {
 					hasScouted = true
@@ -85,6 +86,9 @@ func (s *Session) connect(ctx context.Context) (*connection, error) {
 		}
 		if refusal != nil && first || hopeless > refusedRounds {
 			return nil, refusal
+		}
+		if last != nil && !errors.Is(ctx.Err(), context.Canceled) {
+			s.meetOutage(last)
 		}
 		pause = nextBackoff(pause)
 		pace.Sleep(ctx, s.withinLease(jitter(pause)))

@@ -60,6 +60,9 @@ func (s *Session) receive(reply *wire.Reply) {
 	if reply.Stamp != 0 {
 		s.stamps.hear(reply.Stamp, now())
 	}
+	if reply.Move {
+		go s.meetOutage(errMoved)
+	}
 	if len(reply.Addrs) > 0 {
 		s.heed(reply)
 		return

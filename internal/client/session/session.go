@@ -55,7 +55,8 @@ type Session struct {
 	aside  sync.Mutex
 	dialer dial.Dialer
 
-	uploads uploads
+	uploads  uploads
+	troubles troubles
 
 	mu      sync.Mutex
 	conn    *connection // nil while reconnecting

@@ -24,6 +24,9 @@ const (
 	withdrawalWait = time.Second
 )
 
+// errGivenUp has an outage's code, since nothing is wrong with the put, and nothing is stored.
+var errGivenUp = errcode.New(errcode.Unavailable, "the cluster has given the put up, as it does after a long outage, and its source cannot be read again")
+
 var pieceBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // Put stores all that source has. With a claim, the value appears when that is finished.
@@ -38,12 +41,16 @@ func (c Client) put(ctx context.Context, asked put) (wire.Value, error) {
 		p := asked
 		p.Client, p.hash = c, sha256.New()
 		err := p.run(ctx)
-		if seeker, canSeek := p.source.(io.Seeker); canSeek && errcode.Is(err, errcode.NoValue) {
+		if !errcode.Is(err, errcode.NoValue) {
+			return p.value, err
+		}
+		if seeker, canSeek := p.source.(io.Seeker); canSeek {
 			if _, seekErr := seeker.Seek(-int64(p.value.Size), io.SeekCurrent); seekErr == nil {
 				continue
 			}
 		}
-		return p.value, err
+		c.Session.MeetTrouble(errGivenUp)
+		return p.value, errGivenUp
 	}
 }
 

@@ -147,7 +147,7 @@ func Run(ctx context.Context, client *shardline.Client, c Config) (totals Totals
 	} else if err != nil {
 		return totals, err
 	}
-	if w.gate, err = gate.Listen(w.awaitVisible, w.save); err != nil {
+	if w.gate, err = gate.Listen(w.awaitVisible, w.save, w.hearOfTrouble); err != nil {
 		return totals, err
 	}
 	defer w.gate.Close()
@@ -203,6 +203,16 @@ func (w *worker) awaitVisible(ctx context.Context, q gate.Question) error {
 		return inLoop.AwaitVisible(ctx, q.Space, q.Patterns, q.Counting)
 	}
 	return nil
+}
+
+// hearOfTrouble follows a program's word at the gate.
+func (w *worker) hearOfTrouble(slot int, trouble error) {
+	if slot >= len(w.slots) {
+		return
+	}
+	if inLoop := w.slots[slot].inLoop.Load(); inLoop != nil {
+		inLoop.NoteTrouble(trouble)
+	}
 }
 
 // command returns the program of a slot, which is stopped when ctx ends. The caller removes its scratch folder.

@@ -12,7 +12,9 @@ import threading
 from contextlib import suppress
 
 from ._futures import run, tuples
-from .blocking import connect
+from ._transport.dial import find_space, find_target
+from ._transport.lifecycle import Client
+from .blocking import Space
 from .errors import ShardlineError
 
 
@@ -33,11 +35,13 @@ def main() -> None:
     add("--stop-after", type=float, help="start no call after so many seconds")
     add("--grace", type=float, help="seconds that running calls get after that, or after SIGUSR1")
     options = vars(parser.parse_args())
-    where = {key: options.pop(key) for key in ("space", "credentials")}
+    addresses, name, credentials = (options.pop(key) for key in ("addr", "space", "credentials"))
     notice = threading.Event()
     signal.signal(signal.SIGUSR1, lambda *_: notice.set())
     try:
-        with suppress(KeyboardInterrupt), connect(options.pop("addr"), **where) as space:
+        # Unlike `connect`, this awaits no greeting. `work` waits out an outage, and heeds a notice.
+        client = Client(find_target(addresses, None, credentials))
+        with suppress(KeyboardInterrupt), Space(client, find_space(name)) as space:
             space.work(run.NAME, *tuples.CALLS, stop_event=notice, **run.OPTIONS, **options)
     except ShardlineError as error:
         sys.exit(f"shardline: {error}")

@@ -48,6 +48,9 @@ type Client struct {
 	holder leases.Holder
 	// mayLeaveUntil is how long a hang-up counts as the move that it was last told to make.
 	mayLeaveUntil, closedAt time.Duration
+	// advices counts the times that it was sent elsewhere for its claims' sake, which may happen again at adviseAt.
+	advices  int
+	adviseAt time.Duration
 }
 
 // Connect admits a client. If it is refused, the Welcome has a Code and there is no Client.
@@ -73,7 +76,7 @@ func (g *Gateway) Connect(conn Conn, hello *wire.Hello) (*Client, wire.Welcome) 
 	}
 	c := &Client{gateway: g, conn: conn, id: hello.Client, token: unique.Make(hello.Token), version: view.ClusterVersion, roamer: newRoamer(hello)}
 	c.place, c.hasClaimed, c.isOperator = g.clients.PushBack(c), len(hello.Claims) > 0, hello.Operator
-	c.IsBilled = hello.Accounts
+	c.IsBilled, c.adviseAt = hello.Accounts, g.Env.Now()+LeavesWithin
 	c.resends, c.holder = hello.Resends, leases.NewHolder(c, hello)
 	g.rooms.Connected(hello)
 	g.Stats.Clients++
@@ -237,6 +240,7 @@ func (g *Gateway) moveStuckClients() {
 		maxWait = BusyUnreachableAfter
 	}
 	maxWait *= g.Cluster.View().TimeoutScale()
+	g.moveHoldersStuckFor(max(maxWait, UnreachableAfter))
 	if now-g.movedAt >= MoveEvery && g.Links.LongestSilence() >= maxWait {
 		g.moveClientsStuckFor(maxWait)
 	}

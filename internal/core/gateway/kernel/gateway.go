@@ -80,7 +80,9 @@ type Gateway struct {
 	// heardAt is when another node was last heard from.
 	heardAt atomic.Int64
 	movedAt time.Duration
-	reply   wire.Reply
+	// movedHoldersAt is when it last looked for clients whose claims are stuck.
+	movedHoldersAt time.Duration
+	reply          wire.Reply
 }
 
 // Stats are counters since the node started, except for Clients.

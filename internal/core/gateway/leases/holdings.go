@@ -206,3 +206,18 @@ func (g *Keeper) MayHold(c *Holder, claim wire.ClaimID) bool {
 func (g *Keeper) HoldsClaims() bool {
 	return slices.ContainsFunc(g.holdings, func(s *Holdings) bool { return len(s.byConnection) > 0 })
 }
+
+// HoldsOn reports whether a connection has a claim on a shard that has holdings.
+func (g *Keeper) HoldsOn(c *Holder, shard uint32) bool {
+	return c.HoldsAny() && g.holdings[shard].byConnection[c.connection] != nil
+}
+
+// SilentShards returns those on which claims are held, and which have not answered for this long.
+func (g *Keeper) SilentShards(silence time.Duration) (shards []uint32) {
+	for _, s := range g.holdings {
+		if len(s.byConnection) > 0 && g.links.Silence(s.shard) >= silence {
+			shards = append(shards, s.shard)
+		}
+	}
+	return shards
+}

@@ -573,7 +573,7 @@ class BaseJob(Results):
             yield from self._say_later(error)
             return self._loop is not None
         keeps_going = error is not None and self._loop is not None and self._loop.keep_going
-        is_trouble = isinstance(error, blame.TROUBLES)
+        is_trouble = self._is_clusters_fault(error)
         goes_on = keeps_going and (is_trouble or blame.is_jobs_error(error))
         # A forked child that leaves its parent's block must not end the job.
         ends_here = not self._ended and self._block_pid == lifecycle.pid
@@ -594,6 +594,12 @@ class BaseJob(Results):
             warn(f"job {self.tuple!r:.200} failed", error)
         return goes_on
 
+    def _is_clusters_fault(self, error: BaseException | None) -> bool:
+        """A time-out is, if a call has met the cluster's trouble since the job started."""
+        if isinstance(error, TimeoutError) and self._client and not self._client.closed:
+            return self._client.link().troubled_at >= self._started_at
+        return isinstance(error, blame.TROUBLES)
+
     def _say_later(self, later: Later) -> Steps[None]:
         try:
             if not self._ended and self._block_pid == lifecycle.pid:
@@ -611,7 +617,7 @@ class BaseJob(Results):
 
     def _fail_block(self, error: BaseException, goes_on: bool) -> Steps[None]:
         timeout = None
-        if not blame.is_jobs_error(error):
+        if not blame.is_jobs_error(error) or self._is_clusters_fault(error):
             timeout = _HAND_BACK_SECONDS
             if not blame.is_failed_exit(error):
                 yield from self._hand_back(error)

@@ -21,6 +21,7 @@ from . import undo as _undo
 from .call import Call, ignore
 from .clock import Clock
 from .holdings import Holdings, Then
+from .retry import TROUBLES
 from .slot_queue import SlotQueue
 from .stream import Stream
 from .watchdog import PongTimeout
@@ -65,6 +66,8 @@ class Engine:
         self.stream: Stream | None = None
         # It says whether the next connection will have a new token.
         self.replaces_token: Callable[[], bool] = lambda: False
+        # It is told when a call fails or waits by the cluster's fault, before the caller is.
+        self.meet_trouble: Callable[[object], None] = ignore
         self.holdings = Holdings(clock, self._start_own, self._reconnect)
         self.closing = False
         self._is_stopped = False
@@ -264,6 +267,7 @@ class Engine:
             elif reply.get("again"):
                 self._send(call)
             elif reply.get("move"):
+                self.meet_trouble("the node is cut off from the cluster")
                 stay = self.stream.opened_at + _STAY_AT_LEAST - self.clock.now
                 self.clock.after(stay, partial(self._move, self.stream, call, reply))
             else:
@@ -511,6 +515,8 @@ class Engine:
     def _tell(self, call: Call[Any], outcome: Message | errors.ShardlineError) -> None:
         if call.reply is None and call.error is None:
             if isinstance(outcome, errors.ShardlineError):
+                if isinstance(outcome, TROUBLES):
+                    self.meet_trouble(outcome)
                 call.error = outcome
             else:
                 call.reply = outcome

@@ -1,7 +1,8 @@
 """Lets a job's own calls see the results of its slot's earlier jobs.
 
 The worker stores those in the background. So a process that it has started asks the worker's gate
-before each call that has a pattern. docs/reference/persistent.md has the protocol.
+before each call that has a pattern. It also tells the gate when a call fails or waits by the
+cluster's fault. docs/reference/persistent.md has the protocol.
 """
 
 from __future__ import annotations
@@ -10,6 +11,7 @@ import os
 import socket
 import weakref
 from collections import deque
+from contextlib import suppress
 from typing import Any
 
 import msgpack
@@ -65,6 +67,11 @@ class Gate:
             raise Timeout("timed out before earlier jobs were stored; nothing changed") from None
         except (ConnectionError, FileNotFoundError):
             pass  # The worker is gone.
+
+    def tell_of_trouble(self, trouble: object) -> None:
+        """Return once the worker knows that the running job has met the cluster's trouble."""
+        with suppress(OSError):  # The worker is gone or stuck, and the call's own error says more.
+            self._ask({"type": "trouble", "key": self._key, "error": str(trouble)}, _LEAST_SECONDS)
 
     def _ask(self, question: wire.Message, timeout: float) -> None:
         try:

@@ -93,6 +93,9 @@ class Link:
         client_id = int.from_bytes(os.urandom(8), "big") or 1
         self._engine = Engine(client_id, Clock(time.monotonic(), time.time()))
         self._engine.replaces_token = lambda: self._dialer.replaces_token()
+        self._engine.meet_trouble = self.meet_trouble
+        # When a call last failed or waited by the cluster's fault.
+        self.troubled_at = -math.inf
         self._inbox: deque[Callable[[], object]] = deque()
         self._wake_reader, self._wake_writer = socket.socketpair()
         self._wake_writer.setblocking(False)
@@ -146,6 +149,12 @@ class Link:
         if self._gate is not None:
             self._gate.pass_through(call)
         self._post(partial(self._engine.submit, call))
+
+    def meet_trouble(self, trouble: object) -> None:
+        """Note the cluster's trouble, which then costs the running job no try."""
+        self.troubled_at = time.monotonic()
+        if self._gate is not None:
+            self._gate.tell_of_trouble(trouble)
 
     def abandon(self, call: Call[Any], on_settled: Callable[[], object]) -> None:
         self._post(partial(self._engine.abandon, call, on_settled))
@@ -398,8 +407,13 @@ class Link:
                 self._refusals_left -= 1
             elif refusal is not None:
                 self._engine.fail_all(refusal)
+            self._meet_outage()
             self._heed_outage()
             self._redial()
+
+    def _meet_outage(self) -> None:
+        if self._engine.has_calls:
+            self.meet_trouble(self._engine.trouble)
 
     def _heed_outage(self) -> None:
         lasted = 0 if self._lost_at is None else self._engine.clock.now - self._lost_at
@@ -446,6 +460,8 @@ class Link:
                     continue
                 failures.append(error)
                 self._post(partial(self._engine.disconnected, f"{address}: {error}"))
+                if isinstance(error, TimeoutError):
+                    self._post(self._meet_outage)
                 if isinstance(error, TimeoutError) and len(untried) > 2 and not has_scouted:
                     untried, has_scouted = self._dialer.running_first(untried), True
             else:

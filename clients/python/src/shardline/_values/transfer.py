@@ -15,7 +15,7 @@ from typing import IO, Any
 from .._transport import wire
 from .._transport.call import Call
 from .._transport.wire import ClaimID, Message
-from ..errors import Invalid, NoSpace, NoValue, TooLarge
+from ..errors import Invalid, NoSpace, NoValue, TooLarge, Unavailable
 from . import cache
 from .calls import Calls
 from .refs import Ref, ValueInfo
@@ -41,9 +41,14 @@ class Transfer(Calls):
             with _open(source) as (pieces, can_repeat):
                 try:
                     return str(self._put_once(space, pieces, owner))
-                except NoValue:
+                except NoValue as refusal:
                     if not can_repeat:
-                        raise
+                        given_up = Unavailable(
+                            "the cluster has given the put up, as it does after a long outage, "
+                            "and its source cannot be read again"
+                        )
+                        self._client.link().meet_trouble(given_up)
+                        raise given_up from refusal
                 finally:
                     self.abandon()
 

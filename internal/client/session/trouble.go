@@ -1,0 +1,54 @@
+package session
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Trouble is a moment at which a call failed or waited by the cluster's fault.
+type Trouble struct {
+	Err error
+	At  time.Time
+}
+
+// Since returns the error of a trouble that came at this time or later. The trouble may be nil.
+func (t *Trouble) Since(start time.Time) error {
+	if t == nil || t.At.Before(start) {
+		return nil
+	}
+	return t.Err
+}
+
+// troubles has the last of any kind, and the last in which no node could serve the session.
+type troubles struct{ last, lastOutage atomic.Pointer[Trouble] }
+
+// LastTrouble returns the last outage, overload or refusal for lack of room that the session has met, or nil.
+func (s *Session) LastTrouble() *Trouble { return s.troubles.last.Load() }
+
+// LastOutage is LastTrouble without the refusals.
+func (s *Session) LastOutage() *Trouble { return s.troubles.lastOutage.Load() }
+
+// MeetTrouble notes one. If this process is a worker's program, it waits until the worker knows, so the caller must not have the lock.
+func (s *Session) MeetTrouble(err error) {
+	if s.troubles.last.Store(&Trouble{err, time.Now()}); s.config.gate != nil {
+		s.config.gate.TellOfTrouble(err)
+	}
+}
+
+// meetOutage is MeetTrouble for a call that no node serves.
+func (s *Session) meetOutage(err error) {
+	s.troubles.lastOutage.Store(&Trouble{err, time.Now()})
+	s.MeetTrouble(err)
+}
+
+// RenewalOfAnyClaim returns a request that changes nothing, and needs only the shard of one of the session's claims. It is nil if there are none.
+func (s *Session) RenewalOfAnyClaim() *wire.Request {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for claim, held := range s.claims {
+		return &wire.Request{Op: wire.OpRenew, Space: held.space, Claim: &claim}
+	}
+	return nil
+}
