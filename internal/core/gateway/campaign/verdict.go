@@ -39,6 +39,8 @@ type verdict struct {
 	hasSeenOthers bool
 	// number counts the room's verdicts up to this one, and lookedAfter those that had started when its last probe began.
 	number, lookedAfter uint64
+	// parked counts the parked jobs of all the stages; see parked.go.
+	parked uint64
 }
 
 type judgedStage struct {
@@ -213,7 +215,7 @@ func (o *verdict) examine() {
 		return
 	}
 	var left []byte
-	all := newJoin(func() { o.judge(left) })
+	all := newJoin(func() { o.sumParked(nil, o.stages, func() { o.judge(left) }) })
 	for _, s := range o.stages {
 		if !s.hadBegun || o.seat.Lack()&wire.LacksLinks == 0 { // Otherwise round two, which followed the instant, has read all that matters.
 			o.readMarksOf(s, all)
@@ -306,10 +308,10 @@ func (o *verdict) pronounceLeft(job []byte) {
 }
 
 func (o *verdict) pronounce(ending, format string, args ...any) {
-	v := &wire.Verdict{Ending: ending, Message: fmt.Sprintf(format, args...)}
+	v := &wire.Verdict{Ending: ending, Message: fmt.Sprintf(format, args...), Parked: o.parked}
 	var parked []string
 	for _, s := range o.stages {
-		if v.Parked += s.parked; s.parked > 0 && len(parked) <= limits.Stages {
+		if s.parked > 0 && len(parked) <= limits.Stages {
 			parked = append(parked, fmt.Sprintf("%d of %.200s", s.parked, notation.Text(s.Parsed.Encoded)))
 		}
 	}
