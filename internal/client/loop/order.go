@@ -66,6 +66,6 @@ func (l *loop) hasCompany(space uint64) bool {
 	}
 	ctx, cancel := context.WithTimeout(l.working, askWait)
 	defer cancel()
-	question := order.Question{Space: space, Pattern: l.jobs.Encoded, Own: int(l.hold(0)), Batch: max(l.Batches.Size, 1)}
+	question := order.Question{Space: space, Pattern: l.jobs.Encoded, Own: int(l.hold(0))}
 	return question.HasCompany(func(request *wire.Request) (wire.Reply, error) { return l.space.callAtOnce(ctx, request) })
 }

@@ -7,14 +7,15 @@ package order
 import (
 	"time"
 
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 const (
 	// A slot asks again once it has idled for askAfter, plus askSpacing times as long as its last question took.
 	askAfter, askSpacing = 100 * time.Millisecond, 20
-	// listedSlots is how many other slots' claims are worth listing. More are not all left over from one slot.
-	listedSlots = 64
+	// firstListed is how many claims beyond the slot's own the first page has. In a live fleet, that page settles the question.
+	firstListed = 8
 	// A slot says how to stop idling once that has taken adviceAfter, and adviceShare of its time.
 	adviceAfter, adviceShare = 3 * time.Second, 0.05
 )
@@ -23,23 +24,20 @@ const (
 type Question struct {
 	Space   uint64
 	Pattern []byte
-	// Own is at least the number of claims that the asking slot holds meanwhile. Batch is how many jobs it runs at once.
-	Own, Batch int
+	// Own is at least the number of claims that the asking slot holds meanwhile.
+	Own int
 }
 
 // HasCompany reports whether connected workers hold more jobs than the slot's own. It is false if a call fails.
 func (q Question) HasCompany(call func(*wire.Request) (wire.Reply, error)) bool {
 	counts, err := call(&wire.Request{Op: wire.OpCount, Space: q.Space, Pattern: q.Pattern})
-	switch others := int(counts.Claimed-counts.Delayed) - q.Own; {
-	case err != nil || others <= 0:
+	if err != nil || int(counts.Claimed-counts.Delayed) <= q.Own {
 		return false
-	case others > listedSlots*q.Batch:
-		return true
 	}
 	// A worker that was killed and started again finds its own earlier claims. Check marks those as gone even while a node is down.
 	live := 0
-	for cursor := []byte(nil); ; {
-		page, err := call(&wire.Request{Op: wire.OpHeld, Space: q.Space, Pattern: q.Pattern, Cursor: cursor, Check: true})
+	for cursor, most := []byte(nil), uint32(q.Own+firstListed); ; most = limits.BatchHeld {
+		page, err := call(&wire.Request{Op: wire.OpHeld, Space: q.Space, Pattern: q.Pattern, Cursor: cursor, Max: min(most, limits.BatchHeld), Check: true})
 		for _, claim := range page.Held {
 			if !claim.Gone {
 				live++

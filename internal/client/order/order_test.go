@@ -20,16 +20,17 @@ func TestOnlyTheClaimsOfConnectedWorkersAreCompany(t *testing.T) {
 		replies    []wire.Reply
 		hasCompany bool
 	}{
-		"its own claim":         {[]wire.Reply{{Claimed: 1}}, false},
-		"delayed jobs":          {[]wire.Reply{{Claimed: 500, Delayed: 499}}, false},
-		"a second worker":       {[]wire.Reply{{Claimed: 2}, page("", live, live)}, true},
-		"on a later page":       {[]wire.Reply{{Claimed: 2}, page("more", live), page("", live)}, true},
-		"a dead predecessor":    {[]wire.Reply{{Claimed: 2}, page("", gone, live)}, false},
-		"a fleet, with no list": {[]wire.Reply{{Claimed: 1_000_000}}, true},
-		"no count":              {nil, false},
-		"no list":               {[]wire.Reply{{Claimed: 2}}, false},
+		"its own claim":      {[]wire.Reply{{Claimed: 1}}, false},
+		"delayed jobs":       {[]wire.Reply{{Claimed: 500, Delayed: 499}}, false},
+		"a second worker":    {[]wire.Reply{{Claimed: 2}, page("", live, live)}, true},
+		"on a later page":    {[]wire.Reply{{Claimed: 2}, page("more", live), page("", live)}, true},
+		"a dead predecessor": {[]wire.Reply{{Claimed: 2}, page("", gone, live)}, false},
+		"a fleet":            {[]wire.Reply{{Claimed: 1_000_000}, page("more", live, live)}, true},
+		"a dead fleet":       {[]wire.Reply{{Claimed: 1000}, page("more", gone, gone), page("", live, gone)}, false},
+		"no count":           {nil, false},
+		"no list":            {[]wire.Reply{{Claimed: 2}}, false},
 	} {
-		hasCompany := order.Question{Own: 1, Batch: 1}.HasCompany(func(*wire.Request) (reply wire.Reply, err error) {
+		hasCompany := order.Question{Own: 1}.HasCompany(func(*wire.Request) (reply wire.Reply, err error) {
 			if len(c.replies) == 0 {
 				return reply, errors.New("timed out")
 			}

@@ -81,7 +81,7 @@ func (s *simulation) workAlone(t *world.Task, c, reader *client) {
 
 // hasCompany is for a slot that holds one job.
 func (s *simulation) hasCompany(t *world.Task, c *client) bool {
-	return order.Question{Space: s.space, Pattern: encode("job", tuple.Int), Own: 1, Batch: 1}.HasCompany(func(request *wire.Request) (wire.Reply, error) {
+	return order.Question{Space: s.space, Pattern: encode("job", tuple.Int), Own: 1}.HasCompany(func(request *wire.Request) (wire.Reply, error) {
 		if request.Op == wire.OpHeld {
 			s.counts["claims listed by a slot"]++
 		}
