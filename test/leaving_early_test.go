@@ -32,10 +32,13 @@ func (s *space) startSpare(slots int, opts ...sl.Option) (p *puppet, runs []*pup
 	return p, runs
 }
 
-// pause keeps idle slots from taking copies, and the jobs that are handed on. Otherwise chance would decide which worker runs what.
-func (s *space) pause() {
-	_, err := s.Pause(s.ctx, intJobs)
+// holdClaimsBack keeps idle slots from taking copies, and the jobs that are handed on. Otherwise chance would decide which worker runs what.
+// It sets a rate, and uses up the one start that this allows at once. No slot may be idle yet.
+func (s *space) holdClaimsBack() {
+	_, err := s.SetBag(s.ctx, intJobs, sl.BagSettings{Rate: 1.0 / 3600})
 	require.NoError(s.t, err)
+	s.out(job(-2)...)
+	require.NoError(s.t, s.claim(sl.Pattern(job(-2))).Finish(s.ctx, sl.Effects{}))
 }
 
 func (r *puppetRun) keepSaving() {
@@ -54,11 +57,16 @@ func TestSpareWorkersLeaveOnlyAtTheEndAndHandTheirJobsOn(t *testing.T) {
 	const workers, slots = 16, 4
 	earlier := sl.Pattern{"earlier", sl.Int}
 	for name, obstacle := range map[string]struct {
-		add     func(*space) error
+		add func(*space) error
+		// pattern is nil for a pause.
 		pattern sl.Pattern
 	}{
 		"an earlier stage has work": {func(s *space) error { return s.Out(s.ctx, sl.Tuple{"earlier", 1}) }, earlier},
-		"a job is delayed":          {func(s *space) error { return s.Out(s.ctx, job(-1), sl.WithDelay(time.Hour)) }, sl.Pattern{"job", -1}},
+		"the bag is paused": {func(s *space) error {
+			_, err := s.Pause(s.ctx, intJobs)
+			return err
+		}, nil},
+		"a job is delayed": {func(s *space) error { return s.Out(s.ctx, job(-1), sl.WithDelay(time.Hour)) }, sl.Pattern{"job", -1}},
 		"more jobs wait than the others have room for": {func(s *space) error {
 			return s.OutMany(s.ctx, slices.Repeat([]sl.Tuple{job(-1)}, workers*slots))
 		}, sl.Pattern{"job", -1}},
@@ -73,7 +81,7 @@ func TestSpareWorkersLeaveOnlyAtTheEndAndHandTheirJobsOn(t *testing.T) {
 				p, runs := s.startSpare(slots, sl.After(earlier))
 				fleet[p] = runs
 			}
-			s.pause()
+			s.holdClaimsBack()
 			require.NoError(t, obstacle.add(s))
 
 			// Each worker keeps one job, so none can leave without handing that on.
@@ -87,7 +95,10 @@ func TestSpareWorkersLeaveOnlyAtTheEndAndHandTheirJobsOn(t *testing.T) {
 			}
 			require.Never(t, func() bool { return len(left) > 0 }, 3*time.Second, 50*time.Millisecond, "a worker has left too soon")
 
-			_, err := s.Cancel(s.ctx, obstacle.pattern)
+			_, err := s.Unpause(s.ctx, intJobs)
+			if obstacle.pattern != nil {
+				_, err = s.Cancel(s.ctx, obstacle.pattern)
+			}
 			require.NoError(t, err)
 			for range workers - stayers {
 				gone := receive(s, left)
@@ -103,7 +114,7 @@ func TestSpareWorkersLeaveOnlyAtTheEndAndHandTheirJobsOn(t *testing.T) {
 				runs[0].end <- nil
 			}
 			s.awaitCounts(intJobs, sl.Counts{Waiting: workers - stayers})
-			_, err = s.Unpause(s.ctx, intJobs)
+			_, err = s.SetBag(s.ctx, intJobs, sl.BagSettings{Rate: sl.NoRate})
 			require.NoError(t, err)
 			for p := range fleet {
 				go p.finishResumedRuns()
@@ -150,7 +161,7 @@ func TestASpareWorkerLeavesItsJobToTheSecondCopy(t *testing.T) {
 	copier := s.startPuppet("copy", sl.Pattern(first.Tuple), sl.WithSecondCopies())
 	second := copier.next()
 	require.NoError(t, sl.ClaimOf(second.ctx).SaveAndWait(s.ctx, []byte("ahead")))
-	s.pause()
+	s.holdClaimsBack()
 
 	go runs[0].keepSaving()
 	for _, run := range others {

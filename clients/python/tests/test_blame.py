@@ -4,11 +4,13 @@ import os
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from importlib import import_module
 
 import pytest
 
+import shardline
 from support import eventually
 
 pytestmark = pytest.mark.usefixtures("own_cache")
@@ -117,3 +119,51 @@ def test_each_try_has_an_empty_scratch_folder(space, tmp_path, monkeypatch):
     assert [files for _, files, _ in found] == [0] * 5
     assert all(folder.startswith(str(tmp_path)) for _, _, folder in found)
     eventually(lambda: not list(tmp_path.glob("*scratch*")))
+
+
+def test_an_exception_waits_for_a_busy_worker(space, shardline_cluster, tmp_path):
+    def occupy():
+        (tmp_path / "busy").write_text(os.environ["PYTHONPATH"])
+        while not (tmp_path / "free").exists():
+            time.sleep(0.01)
+
+    def needs_the_busy_worker():
+        if os.environ["PYTHONPATH"] != (tmp_path / "busy").read_text():
+            raise FileNotFoundError("this worker lacks the receptor")
+
+    with workers(space, shardline_cluster, tmp_path, ["one", "other"]) as executor:
+        executor.submit(occupy)
+        eventually((tmp_path / "busy").exists)
+        future = executor.submit(needs_the_busy_worker)
+        time.sleep(8)  # This outlasts the wait of any other retry.
+        (tmp_path / "free").touch()
+        assert future.exception() is None
+
+
+def test_a_call_that_a_call_awaits_is_left_to_no_other_worker(space, shardline_cluster, tmp_path):
+    def inner():
+        with (tmp_path / "runs").open("a") as runs:
+            runs.write("x")
+        raise KeyError("mine")
+
+    def outer():
+        with space.executor() as own:
+            return type(own.submit(inner).exception())
+
+    with workers(space, shardline_cluster, tmp_path, ["one", "other"]) as executor:
+        assert executor.submit(outer).result(60) is KeyError
+    assert (tmp_path / "runs").read_text() == "x"
+
+
+def test_a_loop_says_which_read_its_jobs_wait_for(space, caplog):
+    def write_once_told():
+        eventually(lambda: "have a match: ('parm', 7)" in caplog.text)
+        space.out("parm", 7)
+
+    space.out("job", 7)
+    with ThreadPoolExecutor() as pool:
+        written = pool.submit(write_once_told)
+        reads = [("parm", shardline.field(1))]
+        for job in space.jobs("job", int, reads=reads, max_age=2, limit=1, idle_timeout=30):
+            job.finish()
+        written.result()

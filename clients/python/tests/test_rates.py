@@ -47,3 +47,11 @@ def test_a_pause_without_an_end_outlasts_one_with(space, lengths):
     with pytest.raises(shardline.Timeout):
         space.claim(*JOB, timeout=1.5)
     assert space.unpause(*JOB) == []
+
+
+def test_a_loop_is_not_idle_while_a_rate_keeps_jobs_back(space):
+    space.set_bag(*JOB, rate=0.5)
+    space.out_many([("job", i) for i in range(3)])
+    for job in space.jobs(*JOB, idle_timeout=0.2):
+        job.finish()
+    assert space.count(*JOB) == (0, 0, 0)

@@ -47,7 +47,7 @@ class Campaign:
     def __init__(self, scenario, seed):
         self.scenario, self.random = scenario, random.Random(seed)
         self.bag = [
-            Job("bad" in run, "urgent" in run)
+            Job("bad" in run, "urgent" in run, due_at=run.get("due_ms", 0) / 1000)
             for run in scenario["jobs"] * scenario.get("repeats", 1)
             for _ in range(run.get("good") or run["bad"])
         ]
@@ -63,7 +63,7 @@ class Campaign:
             for worker in self.workers
             for n in range(worker.terms.get("slots", 1))
         ]
-        self.parked, self.delayed, self.claimed, self.healthy_charged = [], set(), 0, 0
+        self.parked, self.delayed, self.claimed, self.healthy_charged = [], set(self.bag), 0, 0
 
     def play(self):
         for _ in range(1_000_000):
@@ -114,7 +114,10 @@ class Campaign:
         health, now, verdict = worker.health, slot.free_at, Verdict.CHARGE
         if doubt := health.note_failure(failure):
             counts = self.count(now)
-            verdict = health.judge(doubt, counts, worker.held + len(self.delayed), False, now)
+            held, oldest = worker.held + len(self.delayed), 0
+            if health.needs_oldest_run(counts, held, now):
+                oldest = max(now - each.started_at for each in self.slots if each.holding)
+            verdict = health.judge(doubt, counts, held, False, now, oldest)
         job.due_at = now + (health.delay_seconds(job) if job.is_urgent else 0)
         if verdict is not Verdict.CHARGE:
             if streak := health.evidence.note_passed_over(job, health.streak_id):
@@ -136,7 +139,9 @@ class Campaign:
     def count(self, now):
         self.delayed = {job for job in self.delayed if job.due_at > now}
         parked = len(self.parked) + self.scenario.get("parked_before", 0)
-        return Counts(len(self.bag) - len(self.delayed), self.claimed + len(self.delayed), parked)
+        counts = Counts(len(self.bag) - len(self.delayed), self.claimed + len(self.delayed), parked)
+        counts.delayed = len(self.delayed)
+        return counts
 
     def ending(self, worker):
         health, counts = worker.health, self.count(float("inf"))

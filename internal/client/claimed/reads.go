@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tinylib/msgp/msgp"
 	"golang.org/x/sync/errgroup"
@@ -11,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/client/kept"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -224,4 +226,15 @@ func (t *Terms) CompleteReads(ctx context.Context, op wire.Op, claims []Job) err
 		})
 	}
 	return reading.Wait()
+}
+
+// DescribeMissingReads returns the patterns of the job's reads that have no match yet, as text.
+func (c *Job) DescribeMissingReads() string {
+	var missing []string
+	for position, p := range c.Terms.Reads.patterns {
+		if pattern, err := tuple.Append(nil, fillIn(p, func(field int) any { return c.Tuple[field] })...); err == nil && c.Reads[position] == nil {
+			missing = append(missing, notation.Text(pattern))
+		}
+	}
+	return strings.Join(missing, ", ")
 }

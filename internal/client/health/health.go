@@ -49,6 +49,8 @@ type Failure struct {
 type Success struct {
 	// Job returns a hash of the job's tuple. It is called only after failures.
 	Job func() uint64
+	// IsRetry is set if the job had failed tries.
+	IsRetry bool
 	// Streak is that of the job's [Mark].
 	Streak        uint64
 	Started, Took time.Duration
@@ -58,7 +60,9 @@ type Success struct {
 type Census struct {
 	Waiting, Claimed, Parked int64
 	// Own is the most jobs that this worker held at any time during the count, and the delayed ones, which no other holds.
-	Own int64
+	Own, Delayed int64
+	// OldestRun is the greatest age of a connected worker's claim. It is set only if [Record.NeedsOldestRun].
+	OldestRun time.Duration
 	// OthersWait is set if another worker is waiting for a job.
 	OthersWait bool
 	At         time.Time
@@ -128,6 +132,7 @@ func (r *Record) Finished(s Success) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.succeeded(s)
+	r.noteIfOwnRetry(s)
 	for failed, delay := range r.streak.delays {
 		if job, known := r.known[failed]; known {
 			r.known[failed] = knownJob{job.streak, delay}
@@ -214,14 +219,14 @@ func (r *Record) judge(f Failure, times int, c *Census) Verdict {
 	blocksOthers := f.Urgent && repeated && (c == nil || c.Waiting > 0)
 	_, known := r.known[f.Job]
 	if c != nil {
-		left, stalled := c.Waiting+c.Claimed, r.observe(c, times)
-		switch {
-		case !r.servesCalls && s.disproved(left+c.Own-1, c.Parked): // the worker's other jobs may have just finished
+		stalled := r.observe(c, times)
+		switch reached, left := s.jobsLeft(c); {
+		case !r.servesCalls && s.disproved(c.Waiting+c.Claimed+c.Own-1, c.Parked): // the worker's other jobs may have just finished
 			broken = true
-		case stalled && (known || left <= r.allowance() || r.isBadCall(f, times, c)):
+		case stalled && (known || r.isBadCall(f, times, c) || left <= r.allowance() && !r.awaitsOthers(c)):
 			return Verdict{CostsTry: true}
 		default:
-			broken = stalled && repeated && !blocksOthers && r.runs-r.provenRuns-s.uncounted >= left
+			broken = stalled && repeated && !blocksOthers && r.runs-r.provenRuns-s.uncounted >= left && max(reached, int64(len(s.jobs))) > r.allowance()
 		}
 	}
 	verdict := Verdict{Pause: r.pause()}
@@ -278,6 +283,29 @@ func (r *Record) observe(c *Census, times int) (stalled bool) {
 	}
 	s.unfinished = unfinished
 	return r.isAlone(c, times) || c.At.Sub(s.progressAt) >= r.patience()
+}
+
+// jobsLeft returns how many jobs the worker can get, and adds those that others hold. Delayed jobs say nothing about
+// a worker that has never had them, so they count only as far as they may be the streak's.
+func (s *streak) jobsLeft(c *Census) (reached, left int64) {
+	free := c.Waiting + c.Own - c.Delayed
+	reached = max(free, min(int64(len(s.jobs)), free+c.Delayed))
+	return reached, reached + c.Claimed - c.Own
+}
+
+// NeedsOldestRun reports whether the verdict on a census could depend on its OldestRun.
+func (r *Record) NeedsOldestRun(c *Census) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := &r.streak
+	_, left := s.jobsLeft(c)
+	return r.provenRuns == 0 && c.Claimed > c.Own && left <= r.allowance() && !s.progressAt.IsZero() && c.At.Sub(s.progressAt) >= r.patience()
+}
+
+// awaitsOthers reports whether a worker that has finished nothing must wait for another's opinion. A run that has
+// lasted far longer than this worker's failures is not one of those, and the campaign cannot end before it does.
+func (r *Record) awaitsOthers(c *Census) bool {
+	return r.provenRuns == 0 && c.OldestRun > max(provenTimeout, 2*r.longestRun)
 }
 
 // patience is how long other workers may go without finishing a job before this one stops counting on them.

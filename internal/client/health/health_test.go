@@ -18,6 +18,7 @@ type scenario struct {
 	Jobs []struct {
 		Good, Bad int
 		Urgent    bool
+		DueMillis int `json:"due_ms"`
 	}
 	Repeats, Tries int
 	Workers        []hiring
@@ -79,7 +80,7 @@ func newCampaign(s scenario, seed uint64) *campaign {
 	c := &campaign{scenario: s, random: rand.New(rand.NewPCG(seed, 2))}
 	for _, run := range slices.Repeat(s.Jobs, max(s.Repeats, 1)) {
 		for range run.Good + run.Bad {
-			c.bag = append(c.bag, &job{id: uint64(len(c.bag)), bad: run.Bad > 0, urgent: run.Urgent})
+			c.bag = append(c.bag, &job{id: uint64(len(c.bag)), bad: run.Bad > 0, urgent: run.Urgent, dueAt: millis(run.DueMillis)})
 		}
 	}
 	for _, h := range s.Workers {
@@ -160,7 +161,13 @@ func (c *campaign) end(w *slot) {
 		Job: j.id, New: j.failures == 0, LastTry: j.failures == c.Tries-1, Urgent: j.urgent, Mark: j.mark,
 		Started: w.startedAt, Took: now - w.startedAt,
 	}
-	verdict := w.Failed(failure, func() *Census { return c.census(now, w.held) })
+	verdict := w.Failed(failure, func() *Census {
+		census := c.census(now, w.held)
+		if w.NeedsOldestRun(census) {
+			census.OldestRun = c.oldestRun(now)
+		}
+		return census
+	})
 	w.stopped, w.freeAt, j.dueAt = w.Broken(), now+verdict.Pause, now+verdict.Delay
 	if verdict.Streak != 0 {
 		j.mark = Mark{verdict.Streak, now}
@@ -192,8 +199,17 @@ func (c *campaign) census(now time.Duration, held int) *Census {
 	}
 	return &Census{
 		Waiting: int64(len(c.bag)) - delayed, Claimed: int64(c.claimed) + delayed, Parked: c.ParkedBefore + int64(len(c.parked)),
-		Own: int64(held) + delayed, At: time.Unix(0, 0).Add(now),
+		Own: int64(held) + delayed, Delayed: delayed, At: time.Unix(0, 0).Add(now),
 	}
+}
+
+func (c *campaign) oldestRun(now time.Duration) (oldest time.Duration) {
+	for _, s := range c.slots {
+		if s.holding != nil {
+			oldest = max(oldest, now-s.startedAt)
+		}
+	}
+	return oldest
 }
 
 func (c *campaign) outcome() map[string]int {

@@ -79,7 +79,7 @@ func (l *loop) runBatch(slot *Slot, jobs []*claimed.Job, endTurn func(mustWait b
 	b := batch{loop: l, slot: slot, seat: seat{room: &l.room}}
 	verdict, err := b.run(jobs)
 	awaitsReads := len(b.unready) > 0 && !b.hasRun && err == nil && verdict == health.Verdict{}
-	if endTurn(awaitsReads || verdict.Pause > 0 || verdict.Broken); !awaitsReads {
+	if endTurn(awaitsReads || verdict.Pause > 0 || l.health.Broken()); !awaitsReads {
 		l.ahead.handBack(b.unready...)
 		return verdict, err
 	}

@@ -107,7 +107,7 @@ func (c *chain) leave() {
 	if c.turn == nil {
 		return
 	}
-	if c.slot = c.turn.own; c.verdict.Pause > 0 || c.verdict.Broken { // Only this space must wait.
+	if c.slot = c.turn.own; c.verdict.Pause > 0 || c.health.Broken() { // Only this space must wait.
 		c.turn.Leave()
 	}
 }

@@ -92,6 +92,11 @@ func (s *Space) CheckNoneLeft(ctx context.Context, pattern *tuple.Pattern) error
 	return err
 }
 
+// linkFirst names the earlier stages before any slot is prepared. A child may take long to start, and a slot may serve other spaces.
+func (l *loop) linkFirst() {
+	_ = l.insist(l.claiming, func() error { return l.linkStages(l.claiming, new(wire.Request)) }) // The first claim meets any error too.
+}
+
 // linkStages precedes a claim. It tells the cluster of the loop's earlier stages, once for each ID of its
 // space, so that the stages after this one wait for those too. It leaves the ID in the claim.
 func (l *loop) linkStages(ctx context.Context, claim *wire.Request) (err error) {
@@ -129,6 +134,7 @@ func (l *loop) awaitDone(ctx context.Context) error {
 		if l.begunInOldSpace(ctx) {
 			return errEmptied
 		}
+		l.linkFirst()
 		firstJobsBy = time.Now().Add(firstJobWait)
 	}
 }
@@ -171,7 +177,7 @@ func (l *loop) begunInOldSpace(ctx context.Context) bool {
 	return err == nil && old != 0 && old != id
 }
 
-// endAtLimit returns why a loop that runs until done has ended, once it has run its limit of jobs. Those may have been the last.
+// endAtLimit returns why a loop that runs until done has ended, once it has run its limit of jobs or has notice. Its own may have been the last.
 func (l *loop) endAtLimit() error {
 	ctx, cancel := context.WithTimeout(l.working, censusWait)
 	defer cancel()

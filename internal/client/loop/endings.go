@@ -84,7 +84,7 @@ func (l *loop) conclude(claim *claimed.Job, run jobRun, err error) (health.Verdi
 func (l *loop) noteSuccess(claim *claimed.Job, run *jobRun) {
 	run.isNoted = true
 	l.health.Finished(health.Success{
-		Job: func() uint64 { return HashJob(claim.Tuple) }, Streak: claim.Streak, Started: run.started, Took: run.took,
+		Job: func() uint64 { return HashJob(claim.Tuple) }, IsRetry: claim.Failures > 0, Streak: claim.Streak, Started: run.started, Took: run.took,
 	})
 }
 

@@ -25,6 +25,8 @@ const (
 	censusWait = 10 * time.Second
 	// A failed job is delayed for firstBackOff before its next try, and twice as long after each further one.
 	firstBackOff, longestBackOff = 200 * time.Millisecond, 2 * time.Second
+	// brokenPoll is how often a worker that seems broken looks whether its other jobs have ended.
+	brokenPoll = 20 * time.Millisecond
 	// headlineBytes is how much of a long error's beginning is kept with its end.
 	headlineBytes = 512
 )
@@ -77,37 +79,6 @@ func (l *loop) wasTakenAway(claim *claimed.Job, run jobRun) bool {
 	defer cancel()
 	_, err := claim.Call(ctx, &wire.Request{Op: wire.OpRenew})
 	return errcode.Is(err, errcode.ClaimLost)
-}
-
-// charge ends the claim of a job that failed, at the cost that the worker's record calls for.
-func (l *loop) charge(claim *claimed.Job, run jobRun, cause error) (health.Verdict, error) {
-	if l.ahead != nil {
-		l.ahead.update(func(time.Duration) { l.ahead.planner.Failed() })
-	}
-	if claim.IsSecondCopy { // The same few jobs are offered again and again, so their failures say nothing of this worker.
-		return health.Verdict{Pause: retryPause}, l.failAfterGrace(claim, run, cause, 0)
-	}
-	failure := l.noteFailure(claim, run, cause)
-	verdict := l.health.Failed(failure, l.census)
-	if !verdict.CostsTry {
-		return verdict, l.passOver(claim, cause, verdict)
-	}
-	return verdict, l.countTry(claim, run, cause, verdict.Delay)
-}
-
-// countTry fails a job, and delays its next try for at least this long.
-func (l *loop) countTry(claim *claimed.Job, run jobRun, cause error, delay time.Duration) error {
-	l.health.Charged(HashJob(claim.Tuple), claim.Failures+1)
-	return l.failAfterGrace(claim, run, cause, l.delay(max(l.backOff(claim), delay)))
-}
-
-// endPanicked ends the claim of a job whose panic will end the loop, so that no streak can form. A worker that has done no
-// job may be a broken one that is started again and again. Its job goes to the back of the bag, and its shard counts how often.
-func (l *loop) endPanicked(claim *claimed.Job, cause error) error {
-	if l.hasSucceeded.Load() {
-		return l.fail(claim, cause, 0)
-	}
-	return l.interrupt(claim, cause)
 }
 
 // passOver hands a failed job back at no cost.
@@ -169,10 +140,30 @@ func (l *loop) census() *health.Census {
 		return nil
 	}
 	c := &health.Census{Waiting: int64(counts.Count), Claimed: int64(counts.Claimed), Parked: int64(counts.Parked), At: time.Now()}
-	c.Own = max(own, l.hold(0)) + int64(counts.Delayed)
+	c.Own, c.Delayed = max(own, l.hold(0))+int64(counts.Delayed), int64(counts.Delayed)
+	if l.health.NeedsOldestRun(c) {
+		if c.OldestRun, err = l.oldestRun(ctx); err != nil {
+			return nil
+		}
+	}
 	c.OthersWait = c.Waiting == 0 && c.Claimed <= c.Own && l.othersWait(ctx)
 	l.health.ExcuseRemoved(c, func() *health.Removals { return l.removals(ctx) })
 	return c
+}
+
+// oldestRun returns for how long a connected worker has held one of the loop's jobs, at most.
+func (l *loop) oldestRun(ctx context.Context) (oldest time.Duration, _ error) {
+	for cursor := []byte(nil); ; {
+		page, err := l.space.callAtOnce(ctx, &wire.Request{Op: wire.OpHeld, Pattern: l.jobs.Encoded, Cursor: cursor})
+		for _, claim := range page.Held {
+			if !claim.Gone {
+				oldest = max(oldest, fromMillis(claim.AgeMillis))
+			}
+		}
+		if cursor = page.Cursor; err != nil || len(cursor) == 0 {
+			return oldest, err
+		}
+	}
 }
 
 // removals asks how many jobs have left the loop's bags without being finished, or returns nil.
@@ -205,17 +196,17 @@ func (l *loop) othersWait(ctx context.Context) bool {
 
 // obey slows a slot down, or returns the error that stops the loop. The slot holds no claim.
 func (l *loop) obey(verdict health.Verdict) error {
-	if !verdict.Broken {
+	if !l.health.Broken() {
 		pace.Sleep(l.claiming, verdict.Pause)
 		return nil
 	}
-	// A job that is still running may yet show that the worker is healthy.
-	seat := seat{room: &l.room}
-	if !seat.take(l.working, true) {
-		return nil
+	// A job that is still running may yet show that the worker is healthy. Those of its other spaces cannot, and go on.
+	for l.health.Broken() && (l.running.Load() > 0 || l.room.isInUse()) {
+		if !pace.Sleep(l.working, brokenPoll) {
+			return nil
+		}
 	}
-	defer seat.leave()
-	if !l.health.Broken() {
+	if l.drain(l.working); !l.health.Broken() || l.working.Err() != nil {
 		return nil
 	}
 	err := l.brokenError()

@@ -87,7 +87,7 @@ func (l *loop) leaveIfAtEnd(room uint64) {
 	}()
 }
 
-// isAtEnd waits for the earlier stages. It then reports whether no job is delayed or being loaded, and at most room are waiting.
+// isAtEnd waits for the earlier stages. It then reports whether the bag is open, no job is delayed or being loaded, and at most room are waiting.
 // Some always are while a large fleet shrinks, since each job that is handed on waits for a moment.
 func (l *loop) isAtEnd(room uint64) bool {
 	if earlier := l.Stages[:len(l.Stages)-1]; len(earlier) > 0 {
@@ -100,6 +100,9 @@ func (l *loop) isAtEnd(room uint64) bool {
 	anyLoad, _ := tuple.Append(nil, "loading", tuple.String, tuple.String) // These are valid fields.
 	if loads, err := l.space.Call(ctx, &wire.Request{Op: wire.OpRdp, Area: wire.Loading, Pattern: anyLoad}); err != nil || loads.Count > 0 {
 		return false
+	}
+	if bag, err := l.space.callAtOnce(ctx, &wire.Request{Op: wire.OpRdp, Pattern: l.jobs.Encoded}); err != nil || bag.Paused {
+		return false // The idle slots of a paused bag have no room for the jobs that would be handed on.
 	}
 	jobs, err := l.space.Call(ctx, &wire.Request{Op: wire.OpCount, Pattern: l.jobs.Encoded})
 	return err == nil && jobs.Count <= room && jobs.Delayed == 0

@@ -4,7 +4,7 @@
 // This file and chain.go have the slots that claim and run jobs, which endings.go ends. Working ahead is in ahead.go,
 // settle.go, renewal.go, queue.go and visibility.go, batches in batch.go, and the wait for a late signal in grace.go.
 // order.go says when a slot waits for its results, and lost.go stops a run that has lost its claim.
-// The policy is in failures.go, suspects.go and done.go. Decisions that need
+// What a failed run costs is in verdict.go, and other policy in suspects.go and done.go. Decisions that need
 // neither a clock nor a connection are in packages supply, depth, losses, order and health, where the simulation can drive them.
 package loop
 
@@ -124,6 +124,10 @@ type loop struct {
 	linkedIn atomic.Uint64
 	// lostToEmptying is set once a job in hand has gone with its space.
 	lostToEmptying atomic.Bool
+	// hasHintedAtReads is set once the loop has said which reads its jobs wait for.
+	hasHintedAtReads atomic.Bool
+	// isSidelined is what the loop's last report has said; see takesNoJobs.
+	isSidelined atomic.Bool
 	// slowReads counts the reads in a row that have found their matches only out of turn.
 	slowReads atomic.Int32
 
@@ -244,6 +248,7 @@ func (l *loop) run(ctx context.Context) error {
 	if p := l.portion; p != nil {
 		defer context.AfterFunc(p.stopped, func() { l.stopSoftly(context.Cause(p.stopped)) })()
 	}
+	l.linkFirst()
 	for slot := 1; slot < l.Slots; slot++ {
 		others.Go(func() { l.serve(slot) })
 	}
@@ -254,7 +259,7 @@ func (l *loop) run(ctx context.Context) error {
 	cause := context.Cause(l.claiming)
 	if l.UntilDone && errors.Is(cause, ErrLimit) {
 		cause = l.endAtLimit()
-	} else if errors.Is(cause, errLeft) { // Its own jobs may have been the last.
+	} else if l.UntilDone && errors.Is(cause, ErrDrained) && l.begunIn.Load() != 0 || errors.Is(cause, errLeft) { // Its own jobs may have been the last.
 		if end := l.endAtLimit(); !errors.Is(end, ErrLimit) {
 			cause = end
 		}
@@ -560,40 +565,4 @@ func (l *loop) callHandler(claim *claimed.Job, others []*claimed.Job, slot *Slot
 	}()
 	results, err = handle(h, claim.Tuple)
 	return results, h.excuseIfTroubled(err)
-}
-
-func (l *loop) handlerFailed(claim *claimed.Job, slot int, run jobRun, cause error) (verdict health.Verdict, err error) {
-	_, aborted := errors.AsType[abortError](cause)
-	_, interrupted := errors.AsType[Interruption](cause)
-	switch {
-	case IsLater(cause):
-		return l.sayLater(claim, cause)
-	case claim.HasParted() && (wasStoppedForLoss(cause) || l.isChargeable(cause)):
-		return verdict, l.releaseOnStop(claim)
-	case wasStoppedForLoss(cause), l.isChargeable(cause) && l.wasTakenAway(claim, run):
-		return verdict, l.release(claim, nil) // Its refusal says why.
-	case l.isChargeable(cause):
-		return l.chargeInSlot(claim, slot, run, cause)
-	case errors.Is(cause, ErrNotStarted):
-		return verdict, l.returnUnstarted(claim)
-	case interrupted && run.deferring != nil && !l.outlastsGrace(run): // A job that is stopped with its worker never pays for that.
-		return verdict, l.releaseOnStop(claim)
-	case interrupted || errors.Is(l.working.Err(), context.DeadlineExceeded):
-		return verdict, l.interrupt(claim, cause)
-	case l.working.Err() != nil:
-		return verdict, l.releaseOnStop(claim)
-	case aborted:
-		return verdict, cmp.Or(l.release(claim, nil), cause)
-	default:
-		return health.Verdict{Pause: retryPause}, l.release(claim, cause)
-	}
-}
-
-// isChargeable reports whether a handler's error may be its job's fault.
-func (l *loop) isChargeable(cause error) bool {
-	_, aborted := errors.AsType[abortError](cause)
-	_, excused := errors.AsType[excusedError](cause)
-	_, interrupted := errors.AsType[Interruption](cause)
-	return !aborted && !excused && !interrupted && !wasStoppedForLoss(cause) && !errors.Is(cause, ErrNotStarted) &&
-		l.working.Err() == nil && !errcode.IsTrouble(cause) && !IsLater(cause)
 }

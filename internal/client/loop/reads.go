@@ -99,6 +99,9 @@ func (s *Slot) awaitReads(ctx context.Context, job *claimed.Job) error {
 	if s.missingReads(job, clock()) == 0 {
 		return nil
 	}
+	if lacksRead(job) && !s.loop.hasHintedAtReads.Load() {
+		defer s.loop.hintAtMissingReads(ctx, job)()
+	}
 	return s.read(ctx, wire.OpRd, []*claimed.Job{job})
 }
 

@@ -30,11 +30,23 @@ type unblamedError struct{ error }
 
 // TryElsewhere is for a handler whose job has failed, and has results that say so. If the job has a try left, and a worker
 // that has not had it, it returns the error that sends it there. Otherwise it returns nil, and those results should stand.
-func TryElsewhere(ctx context.Context, failure error) error {
-	if h := handlingOf(ctx); h.trouble(failure) == nil && (h.loop.isLastTry(h.claim) || h.claim.Failures+1 >= h.loop.survey(h.claim).Workers) {
+// A job that is awaited goes nowhere, since the other workers' slots may all be waiting for it.
+func TryElsewhere(ctx context.Context, failure error, isAwaited bool) error {
+	h := handlingOf(ctx)
+	if h.trouble(failure) != nil {
+		return failure // It will be excused.
+	}
+	if isAwaited || h.loop.isLastTry(h.claim) {
 		return nil
 	}
-	return elsewhereError{failure}
+	switch fleet := h.loop.survey(h.claim); {
+	case fleet.IsUnknown:
+		return Excuse(failure)
+	case h.claim.Failures+1 >= fleet.Workers:
+		return nil
+	default:
+		return elsewhereError{failure}
+	}
 }
 
 // elsewhereError always costs a try. Its job ends with results, so it cannot be parked by a broken worker, and needs no verdict.
@@ -45,9 +57,11 @@ type listing struct {
 	mu      sync.Mutex
 	bags    admin.Bags
 	askedAt time.Time
+	// isUnknown is set if the cluster has not answered.
+	isUnknown bool
 }
 
-// survey describes the workers that could run a job. Without an answer from the cluster, none is known.
+// survey describes the workers that could run a job. A token that may not list them knows none.
 func (l *loop) survey(claim *claimed.Job) health.Fleet {
 	last := l.space.listing
 	last.mu.Lock()
@@ -56,18 +70,21 @@ func (l *loop) survey(claim *claimed.Job) health.Fleet {
 		ctx, cancel := context.WithTimeout(l.working, censusWait)
 		defer cancel()
 		last.bags = admin.Bags{}
-		_ = l.space.Session.Admin(ctx, admin.ListBags, admin.BagsQuery{Fleets: true}, &last.bags)
-		last.askedAt = time.Now()
+		err := l.space.Session.Admin(ctx, admin.ListBags, admin.BagsQuery{Fleets: true}, &last.bags)
+		last.askedAt, last.isUnknown = time.Now(), l.passing(err)
 	}
 	job, _ := tuple.Append(nil, claim.Tuple...) // It came from the cluster.
 	hasJob := func(space uint64, encoded []byte) bool {
 		pattern, err := tuple.ParsePattern(encoded)
 		return space == claim.Terms.Space && err == nil && pattern.Matches(job)
 	}
-	fleet := health.Fleet{At: clock()}
+	fleet := health.Fleet{At: clock(), IsUnknown: last.isUnknown}
+	if l.isSidelined.Load() {
+		fleet.Workers++
+	}
 	for _, each := range last.bags.Fleets {
 		if hasJob(each.Space, each.Pattern) {
-			fleet.Workers += int(each.Workers)
+			fleet.Workers += int(each.Workers - each.Sidelined)
 		}
 	}
 	for _, bag := range last.bags.Bags {
@@ -78,9 +95,14 @@ func (l *loop) survey(claim *claimed.Job) health.Fleet {
 	return fleet
 }
 
+// takesNoJobs reports whether other workers should leave no retry to this loop, as when its bag requires another tag or it has notice.
+func (l *loop) takesNoJobs() bool {
+	return l.hasWrongTag.Load() || l.claiming.Err() != nil || l.isAtLimit() || l.portion != nil && l.portion.isAtLimit()
+}
+
 // leavesToOthers reports whether a job that is about to start should run on another worker.
 func (l *loop) leavesToOthers(claim *claimed.Job) bool {
-	return claim.Failures > 0 && l.health.LeavesToOthers(HashJob(claim.Tuple), claim.Failures, func() health.Fleet { return l.survey(claim) })
+	return claim.Failures > 0 && l.health.LeavesToOthers(HashJob(claim.Tuple), claim.Failures, l.isLastTry(claim), func() health.Fleet { return l.survey(claim) })
 }
 
 // leaveToOthers returns an unstarted job to the front of its bag, after a delay in which the loop's own slots move on.

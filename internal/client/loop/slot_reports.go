@@ -138,7 +138,8 @@ func (l *loop) sendSlotReport(patience context.Context, report wire.SlotReport, 
 	}
 	report.Slots, report.Busy, report.AgeMillis = reading.Slots, reading.Busy, uint64(reading.Age.Milliseconds())
 	report.Account, report.Speed, report.Tag = &reading.Account, reading.Speed, l.Lease.Tag
-	report.Offer = l.offerToLeave()
+	report.Offer, report.TakesNoJobs = l.offerToLeave(), l.takesNoJobs()
+	l.isSidelined.Store(report.TakesNoJobs)
 	reply, err := l.space.Session.Call(ctx, &wire.Request{Op: wire.OpPing, Space: reading.Space, Pattern: l.jobs.Encoded, Body: wire.Append(nil, &report)})
 	var advice bill.Advice
 	if err == nil && len(reply.Body) > 0 && wire.Decode(reply.Body, &advice) == nil {

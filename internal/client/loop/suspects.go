@@ -126,6 +126,13 @@ func (r *sharedRoom) enter(ctx context.Context) bool {
 	return true
 }
 
+// isInUse reports whether any of the loop's ordinary jobs has started and not ended.
+func (r *sharedRoom) isInUse() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.users > 0
+}
+
 func (r *sharedRoom) leave() {
 	r.mu.Lock()
 	defer r.mu.Unlock()

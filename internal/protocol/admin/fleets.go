@@ -59,8 +59,10 @@ func (f *Fleet) CountTag(tag string, change int64) {
 
 // SlotUse is what workers have last reported.
 type SlotUse struct {
-	Workers int64   `json:"workers"`
-	Slots   float64 `json:"slots"`
+	Workers int64 `json:"workers"`
+	// Sidelined counts those of them that take no jobs, or have gone silent.
+	Sidelined int64   `json:"sidelined,omitempty"`
+	Slots     float64 `json:"slots"`
 	// BusySlots is a mean since each worker's report before.
 	BusySlots float64 `json:"busy_slots"`
 	// These count from when each node started.
@@ -71,7 +73,7 @@ type SlotUse struct {
 // Add adds another node's share.
 func (u *SlotUse) Add(other SlotUse) {
 	u.Workers, u.Slots, u.BusySlots = u.Workers+other.Workers, u.Slots+other.Slots, u.BusySlots+other.BusySlots
-	u.Joined, u.Left = u.Joined+other.Joined, u.Left+other.Left
+	u.Joined, u.Left, u.Sidelined = u.Joined+other.Joined, u.Left+other.Left, u.Sidelined+other.Sidelined
 }
 
 // Bill is the paid time of one space's workers.

@@ -27,4 +27,6 @@ type SlotReport struct {
 	Host  string `msg:"host,omitempty"`
 	// Offer is nil unless the loop has idle slots, and would leave before its campaign is done.
 	Offer *bill.Offer `msg:"offer,omitempty"`
+	// TakesNoJobs is set while the loop claims none, or may have none.
+	TakesNoJobs bool `msg:"takes_none,omitempty"`
 }

@@ -11,8 +11,8 @@ import (
 func (z *SlotReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.Slots == 0 {
 		zb0001Len--
@@ -57,6 +57,10 @@ func (z *SlotReport) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Offer == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
+	}
+	if z.TakesNoJobs == false {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -144,6 +148,11 @@ func (z *SlotReport) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "takes_none"
+			o = append(o, 0xaa, 0x74, 0x61, 0x6b, 0x65, 0x73, 0x5f, 0x6e, 0x6f, 0x6e, 0x65)
+			o = msgp.AppendBool(o, z.TakesNoJobs)
 		}
 	}
 	return
@@ -272,6 +281,12 @@ func (z *SlotReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "takes_none":
+			z.TakesNoJobs, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TakesNoJobs")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -304,5 +319,6 @@ func (z *SlotReport) Msgsize() (s int) {
 	} else {
 		s += z.Offer.Msgsize()
 	}
+	s += 11 + msgp.BoolSize
 	return
 }

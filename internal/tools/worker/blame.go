@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/client/loop"
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/workmsg"
 )
 
 // A failed job may leave its process broken, as an error on a GPU does. So a job is blamed only by a sound process: one
@@ -71,18 +72,21 @@ func (w *worker) unlessUnsound(c *child, job *claimed.Job, err error) error {
 	return err
 }
 
+// awaitedCode, in a done with an error, says that another job waits for this one in its slot.
+const awaitedCode = "awaited"
+
 // unlessFinal returns nil if the results of a child's done are to be stored. With a failure, they only report that, as a
 // future's exception does. They then take the place of parking the job, once no other process or worker is left to ask.
-func (w *worker) unlessFinal(ctx context.Context, c *child, job *claimed.Job, failure string) error {
+func (w *worker) unlessFinal(ctx context.Context, c *child, job *claimed.Job, done *workmsg.Message) error {
 	switch {
-	case failure == "":
+	case done.Error == "":
 		c.hasJustFailed = false
 		return nil
 	case !c.noteFailure(1):
 		w.excused.add(job)
 		return loop.ErrNotStarted
 	default:
-		return loop.TryElsewhere(ctx, failAnswer(failure))
+		return loop.TryElsewhere(ctx, failAnswer(done.Error), done.Code == awaitedCode)
 	}
 }
 

@@ -117,7 +117,7 @@ func (w *worker) runInChild(ctx context.Context, _ []any) (loop.Results, error) 
 	if err := w.errorOf(s, m); err != nil {
 		return nil, w.unlessUnsound(c, job, err)
 	}
-	if err := w.unlessFinal(ctx, c, job, m.Error); err != nil {
+	if err := w.unlessFinal(ctx, c, job, m); err != nil {
 		return nil, err
 	}
 	f := w.finishOfAnswer(job, readAnswer(m))

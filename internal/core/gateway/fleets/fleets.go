@@ -99,6 +99,9 @@ func (l *loop) count(sign int) {
 		return
 	}
 	l.add(admin.SlotUse{Workers: int64(sign), Slots: float64(sign) * l.Slots, BusySlots: float64(sign) * l.Busy})
+	if l.TakesNoJobs || l.isFrozen {
+		l.add(admin.SlotUse{Sidelined: int64(sign)})
+	}
 	l.use.reserve.add(l, sign)
 	if l.isProven() && !l.isFrozen {
 		l.use.provenOpen += int64(sign) * l.Account.Times[bill.Open]

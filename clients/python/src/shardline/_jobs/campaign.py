@@ -162,7 +162,8 @@ class Campaign:
                 yield from self._link_stages()
                 return (yield from self._claim_while_busy(most, terms, idle_at))
             except WAITS as error:
-                if isinstance(error, Timeout) and not error.paused:
+                is_late = isinstance(error, Timeout) and not error.paused
+                if is_late and not (yield from self._is_job_waiting()):
                     return []
                 # Only the cluster can say that there is no job. Each claim that it leaves
                 # unanswered keeps a slot, so they last longer and longer.
@@ -176,6 +177,15 @@ class Campaign:
                     self._has_seen_end = True
                     return []
                 self._linked_in, self._first_jobs_by = None, time.monotonic() + FIRST_JOB_SECONDS
+
+    def _is_job_waiting(self) -> Steps[bool]:
+        """A claim also times out while a rate keeps the jobs back."""
+        request = {"op": wire.RDP, "pattern": self.options.pattern}
+        try:
+            reply = yield from insist_on(lambda: new_call(self.options.space, dict(request), dict))
+        except NoSpace:  # The next claim meets that too.
+            return True
+        return bool(reply.get("tuples") or reply.get("paused"))
 
     def _link_stages(self) -> Steps[None]:
         """Name the earlier stages before the first claim, so that later ones wait for them too."""

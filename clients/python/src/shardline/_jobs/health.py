@@ -116,11 +116,18 @@ class Health:
         return Verdict.CHARGE
 
     def judge(
-        self, doubt: Doubt, counts: Counts | None, held: int, others_wait: bool, now: float
+        self,
+        doubt: Doubt,
+        counts: Counts | None,
+        held: int,
+        others_wait: bool,
+        now: float,
+        oldest_run: float = 0,
     ) -> Verdict:
         """Apply the rules that need counts.
 
-        counts were taken while this worker held `held` jobs, and are None if that failed.
+        counts were taken while this worker held `held` jobs, and are None if that failed. held
+        includes the delayed jobs. oldest_run matters only if the worker `needs_oldest_run`.
         """
         failure, blocks_others = doubt.failure, _blocks_others(doubt, counts)
         is_known = failure.job in self.evidence.known
@@ -134,11 +141,13 @@ class Health:
             had_their_turn = doubt.times > min(self._jobs_at_once, 2)
             alone = counts.claimed <= held and (had_their_turn or not others_wait)
             stalled = alone or now - self._fell_at >= self._stall_seconds
-            left = counts.waiting + counts.claimed
-            if stalled and (is_known or left <= self._allowance):
+            reached, left = self._jobs_left(counts, held)
+            is_few = left <= self._allowance and not self._awaits_others(oldest_run)
+            if stalled and (is_known or is_few):
                 return self._charge(failure)
             in_a_row = self._runs - self._runs_at_last_finish - self._uncounted
-            if stalled and doubt.times > 1 and not blocks_others and in_a_row >= left:
+            fails_many = in_a_row >= left and max(reached, len(self.streak)) > self._allowance
+            if stalled and doubt.times > 1 and not blocks_others and fails_many:
                 return Verdict.STOP
         if len(self.streak) - self._known_jobs >= self._allowance + _MOST_PASSED_OVER:
             return Verdict.STOP
@@ -146,6 +155,29 @@ class Health:
             self._uncounted += not is_known
             self.set_aside(failure.job)
         return Verdict.PASS_OVER
+
+    def _jobs_left(self, counts: Counts, held: int) -> tuple[int, int]:
+        """Return how many jobs the worker can get, and add those that others hold.
+
+        Delayed jobs count only as far as they may be the streak's.
+        """
+        free = counts.waiting + held - counts.delayed
+        reached = max(free, min(len(self.streak), free + counts.delayed))
+        return reached, reached + counts.claimed - held
+
+    def needs_oldest_run(self, counts: Counts, held: int, now: float) -> bool:
+        """Whether a verdict could depend on the greatest age of a connected worker's claim."""
+        return (
+            not self._has_finished
+            and counts.claimed > held
+            and self._jobs_left(counts, held)[1] <= self._allowance
+            and self._unfinished < math.inf
+            and now - self._fell_at >= self._stall_seconds
+        )
+
+    def _awaits_others(self, oldest_run: float) -> bool:
+        """A run that is far longer than this worker's failures is not one of those."""
+        return not self._has_finished and oldest_run > max(_STALL_SECONDS, 2 * self._longest_run)
 
     def set_aside(self, job: Hashable) -> None:
         """Choose a delay within which the worker gets past the streak's other jobs.

@@ -79,7 +79,15 @@ class Judge:
                 options.space, options.pattern, COUNT_SECONDS
             )
         yield from self._excuse_removed(counts)
-        verdict = self._health.judge(doubt, counts, held, others_wait, time.monotonic())
+        now, oldest_run = time.monotonic(), 0.0
+        if counts is not None and self._health.needs_oldest_run(counts, held, now):
+            try:
+                oldest_run = yield from survey.oldest_run(
+                    options.space, options.pattern, COUNT_SECONDS
+                )
+            except ShardlineError:
+                counts = None
+        verdict = self._health.judge(doubt, counts, held, others_wait, now, oldest_run)
         self.must_stop |= verdict is Verdict.STOP
         return verdict, self._health.pause_seconds(doubt, counts)
 

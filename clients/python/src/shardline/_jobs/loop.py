@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 from typing import Any, TypeVar
 
+from .._log import warn
 from .._transport import lifecycle
 from .._transport.call import Call, Steps
 from .._transport.retry import insist_on
@@ -54,7 +55,7 @@ class JobLoop:
         # Jobs may be running in other processes, once one is pickled or this process forks.
         self._is_passed_on, self._forks_before = False, lifecycle.forks
         self._comebacks = Comebacks(self._campaign)
-        self._was_crowded = False
+        self._was_crowded = self._has_hinted_at_reads = False
         self._current: Claimed | None = None
         self._job_ended_at = -math.inf
         self._prompt = False
@@ -185,6 +186,10 @@ class JobLoop:
                 )
                 return
             except Timeout:
+                if not self._has_hinted_at_reads:
+                    self._has_hinted_at_reads = True
+                    missing = options.reads.describe_missing(job.tuple, job._claimed.reads)
+                    warn(f"jobs wait to start until these reads have a match: {missing:.1000}")
                 if options.patience:
                     raise
             yield from insist_on(lambda: claims.renew(job._claimed))

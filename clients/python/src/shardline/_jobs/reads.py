@@ -17,7 +17,7 @@ from .._transport import wire
 from .._transport.call import Call, Steps, T
 from .._transport.retry import insist
 from ..errors import Invalid, TooLarge
-from . import kept
+from . import kept, survey
 
 # Older reads are made again, so that a job starts before they are 2 s old.
 _FRESH_SECONDS = 1.5
@@ -52,6 +52,10 @@ class Reads:
 
     def all_matched(self, answers: Sequence[Answer]) -> bool:
         return len(answers) == len(self.encoded) and all(answers)
+
+    def describe_missing(self, job: Tuple, answers: Sequence[Answer]) -> str:
+        missing = (pattern for pattern, answer in self._with_patterns(job, answers) if not answer)
+        return ", ".join(survey.describe(encode_pattern(pattern)) for pattern in missing)
 
     def complete(
         self, space: str, job: Tuple, answers: Sequence[Answer], deadline: float = math.inf

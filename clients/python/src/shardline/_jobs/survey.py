@@ -5,7 +5,7 @@ from __future__ import annotations
 import base64
 from typing import Any
 
-from .._requests import operations
+from .._requests import held, operations
 from .._requests.fields import ANY, decode_pattern, encode_pattern
 from .._requests.operations import Counts, Fields
 from .._requests.ranges import Range
@@ -40,6 +40,17 @@ def has_waiters(space: str, pattern: bytes, timeout: float) -> Steps[bool]:
         row["space"] == space_id and base64.b64decode(row["pattern"]) == pattern
         for row in listing["blocked"]
     )
+
+
+def oldest_run(space: str, pattern: bytes, timeout: float) -> Steps[float]:
+    """Return for how many seconds a connected worker has held a match, at most."""
+    listing, oldest = held.Listing(space, decode_pattern(pattern)), 0.0
+    while not listing.done:
+        page = listing.next_page()
+        page.timeout = timeout
+        jobs = yield page
+        oldest = max([oldest, *(job.age for job in jobs if not job.gone)])
+    return oldest
 
 
 def count_removed(space: str, pattern: bytes, timeout: float) -> Steps[tuple[int, int]]:

@@ -69,6 +69,8 @@ class WorkJob(Results, InSlot):
     _is_childs_last: ClassVar[bool] = False
     # The failure that the job's results report. It may run elsewhere before they are stored.
     _reported_failure = ""
+    # Another job may be waiting for this one in its slot, so that failure stands at once.
+    _is_awaited = False
 
     def __init__(
         self,
