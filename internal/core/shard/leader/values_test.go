@@ -1,11 +1,15 @@
 package leader_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -48,4 +52,23 @@ func TestAJobGoesOnPuttingAtTheShardsLimit(t *testing.T) {
 	require.EqualValues(t, errcode.Overloaded, begin(nil))
 	require.Empty(t, begin(&claim))
 	require.Empty(t, begin(&claim))
+}
+
+func TestIdlePutsEndAFewHundredAtATime(t *testing.T) {
+	const puts = 1000
+	r := newRig(t, 1)
+	for range puts {
+		r.send(r.request(&command.BeginPut{Data: []byte("pose")}))
+	}
+	left := puts
+	r.host.OnApplied = func(_ uint32, _ uint64, m *machine.Machine) {
+		open := len(slices.Collect(m.OpenPuts()))
+		if r.now > 0 {
+			require.LessOrEqual(t, left-open, 256)
+			left = open
+		}
+	}
+	r.settle()
+	r.pass(limits.PutIdle+15*time.Second, env.TickInterval)
+	require.Zero(t, left)
 }

@@ -459,6 +459,9 @@ func (l *Leader) expireClaims(budget *int) {
 			continue
 		}
 		t.expiring, *budget = true, *budget-expiryCost-len(t.claim.Tuple)/kernel.BytesPerCost
+		for range l.Machine.ValuesOf(t.claim) { // Their pieces are deleted with the claim.
+			*budget -= kernel.LookUpCost
+		}
 		heap.Remove(queue, t.place)
 		// A backstop is reached only by a worker that was frozen, which is no more the job's fault than a death is.
 		if at, ok := t.tooOldAt(); !ok || l.horizon < at || t.spared != nil || t.claim.Lease().Backstop {

@@ -22,6 +22,9 @@ const idlePutCheck = time.Second
 
 var mostDropping = threshold.Of(64, 2)
 
+// mostEnding bounds the idle puts that end in one tick, since each has pieces to delete.
+var mostEnding = threshold.Of(256, 2)
+
 // Leader is a term's work on large values.
 type Leader struct {
 	*kernel.Term
@@ -56,8 +59,9 @@ func (l *Leader) tickValues() {
 		l.forgetRoomWaits()
 	}
 	if len(l.ends.Idle)+len(l.ends.Dropped) > 0 {
-		l.ProposeOwn(new(l.ends))
-		l.ends = command.EndPuts{}
+		some := min(len(l.ends.Idle), mostEnding)
+		l.ProposeOwn(&command.EndPuts{Idle: l.ends.Idle[:some:some], Dropped: l.ends.Dropped})
+		l.ends = command.EndPuts{Idle: l.ends.Idle[some:]}
 	}
 	for drop, spread := range l.Machine.DoomedValues {
 		if len(l.dropping) >= mostDropping || l.Links.View() == nil {
