@@ -49,7 +49,7 @@ None of these was built.
 
 - A request without a cursor is still one batch of an open take, of up to 17 trips less the lock's. Release 0.5's libraries, HTTP without `cursor`, and old request IDs need that. Opposite moves of that kind can chase each other.
 - A shard that dies during the steps holds up the others after one more batch. One that is down at the start does not.
-- [1424](../open/1424-cancel-of-noted-jobs.md) stays: a shard with any note still waits for the delayed matches of a silent one.
+- [1424](../bugs/1424-cancel-stops-at-groups-beside-a-dead-shard.md) stays: a shard with any note still waits for the delayed matches of a silent one.
 - A move to another priority ends with a step that finds nothing, since its own batches count as replacements.
 - Indexes, lists of values, and budgets of trips for the other operations are not built.
 
