@@ -334,12 +334,24 @@ func (l *loop) prepareWithin(slot *Slot, patience time.Duration, handBack func()
 	return nil
 }
 
-// timePrepare calls Prepare, and tells the worker's record how long that took.
+// timePrepare calls Prepare, and tells the worker's record how long that took. It does so again if a process has failed to start in the cluster's trouble.
 func (l *loop) timePrepare(ctx context.Context, slot *Slot) error {
-	began := clock()
-	err := l.Prepare(ctx, slot)
-	l.health.Spent(clock() - began)
-	return err
+	for {
+		began := clock()
+		err := l.Prepare(ctx, slot)
+		l.health.Spent(clock() - began)
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		trouble := slot.trouble.Load().Since(time.Now().Add(began - clock()))
+		if trouble == nil {
+			return err
+		}
+		l.space.Session.Log("a process has failed to start, after trouble in the cluster, and is started again: %.300s", trouble)
+		if !pace.Sleep(ctx, retryPause) {
+			return err
+		}
+	}
 }
 
 // spaceWasEmptied reports whether err only says that the loop's space has a new ID.

@@ -43,7 +43,7 @@ func runWhileReachable(ctx context.Context, space *Space, config Config) error {
 }
 
 // isAnswered reports whether any part of the cluster answers within the limit. The first question needs every shard of
-// the loop's bag. If its answer is late, a shard of the loop's claims is asked too, and so is the catalog, which needs no shard.
+// the loop's bag. If its answer is late, the catalog is asked too, which needs no shard, and then a shard of the loop's claims.
 func isAnswered(ctx context.Context, space *Space, c *Config) bool {
 	limited, cancel := context.WithTimeout(ctx, c.UnreachableLimit)
 	defer cancel()
@@ -61,8 +61,8 @@ func isAnswered(ctx context.Context, space *Space, c *Config) bool {
 	}
 	late := c.UnreachableLimit / questionsInLimit
 	go ask(0, func() *wire.Request { return &wire.Request{Op: wire.OpRdp, Pattern: c.Stages[len(c.Stages)-1].Encoded} })
-	go ask(late, space.Session.RenewalOfAnyClaim)
 	go ask(late, func() *wire.Request { return &wire.Request{Op: wire.OpSpace, Name: space.Name} })
+	go ask(2*late, space.Session.RenewalOfAnyClaim) // This comes last, since it cannot be called off.
 	<-asking.Done()
 	return limited.Err() == nil
 }

@@ -70,3 +70,16 @@ func TestTroubleExcusesOnlyTheRunThatMetIt(t *testing.T) {
 		require.Equal(s, "run\nrun\n", s.read("runs"))
 	}})
 }
+
+func TestAChildThatCannotStartAtAQuotaEndsNoWorker(t *testing.T) {
+	runAll(t, map[string]func(*shell){"it exits": func(s *shell) {
+		s.add("a")
+		s.ok("out", `("filler", "`+strings.Repeat("x", 10_000)+`")`)
+		s.ok("space", "set", s.space, "--max-bytes", "10000")
+		worker := s.startWithOneTry(`shardline out "('started', '`+strings.Repeat("x", 10_000)+`')" || { touch refused; exit 1; }
+			exec <&3 >&3; echo '{"type":"ready","version":1}'; read -r job; echo '{"type":"done","n":1}'; read -r end`, "--persistent")
+		s.awaitFile("refused")
+		s.ok("space", "set", s.space, "--max-bytes", "1MiB")
+		require.Contains(s, worker.exits(0), "1 job finished, 0 failed")
+	}})
+}

@@ -48,6 +48,7 @@ func (w *worker) provideChild(ctx context.Context, s *slot) error {
 		c.writer.IsJSON, c.mayQueue, c.readyAt = m.IsJSON, m.Queue, time.Now()
 		return nil
 	case err == nil && m.Type == "abort":
+		c.isLeaving = true
 		return abort{m.Error, m.Code}
 	case errors.Is(err, errGone):
 		s.dismissChild(process.KillGrace)
