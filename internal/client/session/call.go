@@ -204,6 +204,9 @@ func (s *Session) admit(request *wire.Request) error {
 	if s.err != nil {
 		return s.err
 	}
+	if len(s.slots)-len(s.free) >= limits.Slots {
+		s.dropOrphans()
+	}
 	if inUse := len(s.slots) - len(s.free); inUse >= limits.Slots {
 		limit := limits.Slots + limits.SpareSlots
 		if mayBlock(request) {
