@@ -33,6 +33,8 @@ const (
 	recordName = ".drain"
 	// stagedPrefix starts the hidden names of parts.
 	stagedPrefix = ".next-"
+	// sparePrefix starts the name of a part's copy that is kept because the part itself was never seen.
+	sparePrefix = ".spare-"
 )
 
 // folderRecord is all that drains know of a folder in a bucket.
@@ -58,6 +60,7 @@ type stagedPart struct {
 type bucketFolder struct {
 	Folder
 	run    string
+	note   func(message string)
 	stored *storage.Record
 	record folderRecord
 	// published counts the rows that have become visible since writePart began.
@@ -126,7 +129,14 @@ func (f *bucketFolder) publish(ctx context.Context) error {
 	if part == nil {
 		return nil
 	}
-	if err := storage.Move(ctx, f.Path+part.Hidden, f.Path+part.Name); err != nil {
+	err := storage.Move(ctx, f.Path+part.Hidden, f.Path+part.Name)
+	if errors.Is(err, storage.ErrMoveUnseen) {
+		spare := f.Path + sparePrefix + strings.TrimSuffix(part.Name, ".parquet")
+		if err = storage.Move(ctx, f.Path+part.Hidden, spare); err == nil {
+			f.note(fmt.Sprintf("%s was taken away before the store had confirmed it; if no reader has got it, its rows are in %s", part.Name, spare))
+		}
+	}
+	if err != nil {
 		return err
 	}
 	f.record.Committed, f.published = nil, f.published+part.Rows

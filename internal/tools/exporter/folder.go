@@ -55,7 +55,7 @@ type partFolder interface {
 // openFolder refuses a folder whose parts have other columns.
 func (e Export) openFolder(ctx context.Context, f Folder) (_ partFolder, err error) {
 	if storage.InBucket(f.Path) {
-		parts := &bucketFolder{Folder: f, run: rand.Text()}
+		parts := &bucketFolder{Folder: f, run: rand.Text(), note: e.Note}
 		return parts, parts.adopt(ctx, e)
 	}
 	parts := &diskFolder{Folder: f}

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"net/http"
 	"path"
 	"slices"
 	"strings"
@@ -43,13 +45,29 @@ func (i objectInfo) Mode() fs.FileMode {
 	return 0
 }
 
+// head believes an absence only if a read confirms it, since only that is refused in the store's own words.
 func (o object) head(ctx context.Context) (found minio.ObjectInfo, err error) {
 	err = o.try(ctx, "stat", func() error {
 		found, err = o.StatObject(ctx, o.bucket, o.key, minio.StatObjectOptions{})
+		if absent := err; minio.ToErrorResponse(absent).StatusCode == http.StatusNotFound {
+			var body io.ReadCloser
+			if body, found, _, err = o.GetObject(ctx, o.bucket, o.key, minio.GetObjectOptions{}); err != nil {
+				return err
+			}
+			if _ = body.Close(); found.Size == 0 { // Some stores let a folder be read as an empty object.
+				return absent
+			}
+		}
+		if err == nil && found.Size < 0 {
+			return errUnsized
+		}
 		return err
 	})
 	return found, err
 }
+
+var errUnsized error = refusal{"the store does not give the object's true size, as happens if it unpacks one with a Content-Encoding; " +
+	"upload it again without that", errors.ErrUnsupported}
 
 // Stat prefers a folder to an empty object of its name, which some programs write to mark it.
 func (buckets) Stat(ctx context.Context, path string) (fs.FileInfo, error) {
@@ -175,42 +193,3 @@ func (o object) tidy(ctx context.Context) {
 func (buckets) MakeDir(string) error { return nil }
 
 func (buckets) Lock(string) (release func(), err error) { return func() {}, nil }
-
-// Move gives an object of up to 5 GiB another name in its bucket, which no other content may ever get. It has both names for a while.
-// The same call completes a move that was interrupted, and does nothing if the object has lost its old name.
-func Move(ctx context.Context, from, to string) error {
-	source, err := locate(from)
-	if err != nil {
-		return err
-	}
-	target, err := locate(to)
-	if err != nil {
-		return err
-	}
-	original, err := source.head(ctx)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	err = target.try(ctx, "copy to", func() error {
-		copied, err := source.CopyObject(ctx, source.bucket, source.key, target.bucket, target.key, nil, minio.CopySrcOptions{}, minio.PutObjectOptions{})
-		if err == nil && copied.ETag == "" { // S3 may report a failure in the body of a success, which the library misses.
-			return errors.New("the copy was not confirmed")
-		}
-		return err
-	})
-	if err != nil {
-		if _, again := source.head(ctx); errors.Is(again, fs.ErrNotExist) { // Another process has completed the move.
-			return nil
-		}
-		return err
-	}
-	// A reader may have taken the copy away already.
-	if copied, err := target.head(ctx); err == nil && copied.Size != original.Size {
-		return fmt.Errorf("the store has %d of the %d bytes of %s", copied.Size, original.Size, to)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return source.remove(ctx)
-}

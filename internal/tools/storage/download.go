@@ -89,6 +89,8 @@ func (d *download) fill(rest []byte, offset int64) error {
 			return ErrChanged
 		case !strings.HasPrefix(given, fmt.Sprintf("bytes %d-", offset)) && (given != "" || offset > 0):
 			return fmt.Errorf("%w: the store ignores ranges", errors.ErrUnsupported)
+		case given == "" && found.Size != d.info.size, given != "" && !strings.HasSuffix(given, fmt.Sprint("/", d.info.size)):
+			return errUnsized
 		}
 		n, err := io.ReadFull(body, rest)
 		rest, offset = rest[n:], offset+int64(n)

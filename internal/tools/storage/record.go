@@ -209,7 +209,7 @@ func (r *Record) checkConditions(ctx context.Context) error {
 	var stale string
 	for range 2 {
 		stale = probe.etag
-		if err := probe.write(ctx, true); errors.Is(err, ErrOvertaken) || minio.ToErrorResponse(errors.Unwrap(err)).Code == minio.NotImplemented {
+		if err := probe.write(ctx, true); errors.Is(err, ErrOvertaken) || codeOf(err) == minio.NotImplemented {
 			return unfit("lacks conditional writes")
 		} else if err != nil {
 			probe.tidy(ctx)

@@ -172,4 +172,7 @@ func explain(err error) error {
 	}
 }
 
+// codeOf returns the store's code for an error of try that explain has left as it was.
+func codeOf(err error) string { return minio.ToErrorResponse(errors.Unwrap(err)).Code }
+
 var errNoObject error = refusal{"no such object", fs.ErrNotExist}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
@@ -43,10 +44,12 @@ func connect(allowedSilence func() time.Duration) (*minio.Core, error) {
 		Secure: endpoint.Scheme == "https", Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"), profile["region"]),
 		MaxRetries: 1, // The library would not repeat a request whose answer is cut short, so client.try repeats them all.
 	}
-	if o.Transport, err = newTransport(o.Secure, cmp.Or(os.Getenv("AWS_CA_BUNDLE"), profile["ca_bundle"]), allowedSilence); err != nil {
+	transport, err := newTransport(o.Secure, cmp.Or(os.Getenv("AWS_CA_BUNDLE"), profile["ca_bundle"]), allowedSilence)
+	if err != nil {
 		return nil, err
 	}
-	if o.Creds, err = findKeys(&credentials.CredContext{Client: &http.Client{Transport: o.Transport}}); err != nil {
+	o.Transport = evidenceChecker{transport}
+	if o.Creds, err = findKeys(&credentials.CredContext{Client: &http.Client{Transport: transport}}); err != nil {
 		return nil, err
 	}
 	return minio.NewCore(endpoint.Host, o)
@@ -83,7 +86,7 @@ func findKeys(c *credentials.CredContext) (*credentials.Credentials, error) {
 	if unsigned := strings.ToLower(os.Getenv("AWS_NO_SIGN_REQUEST")); unsigned == "yes" || unsigned == "true" || unsigned == "1" {
 		return credentials.NewStaticV4("", "", ""), nil
 	}
-	sources := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
+	sources := []credentials.Provider{&credentials.EnvAWS{}, profileKeys()}
 	if role := namedRole(); role != nil {
 		sources = append(sources, role)
 	}
@@ -104,6 +107,27 @@ func findKeys(c *credentials.CredContext) (*credentials.Credentials, error) {
 		}
 	}
 	return nil, errNoKeys
+}
+
+// profileKeys returns the source of the profile's keys. Its own keys and single sign-on come before its process.
+// The library reports a file that cannot be read.
+func profileKeys() credentials.Provider {
+	home, _ := os.UserHomeDir() // Without one, the files are not found.
+	name, settings := cmp.Or(os.Getenv("AWS_PROFILE"), "default"), map[string]string{}
+	for _, path := range []string{
+		cmp.Or(os.Getenv("AWS_CONFIG_FILE"), filepath.Join(home, ".aws", "config")),
+		cmp.Or(os.Getenv("AWS_SHARED_CREDENTIALS_FILE"), filepath.Join(home, ".aws", "credentials")),
+	} {
+		// A command's quotes and semicolons are its own.
+		if file, err := ini.LoadSources(ini.LoadOptions{AllowNestedValues: true, PreserveSurroundedQuote: true, IgnoreInlineComment: true}, path); err == nil {
+			maps.Copy(settings, file.Section(name).KeysHash())
+			maps.Copy(settings, file.Section("profile "+name).KeysHash())
+		}
+	}
+	if command := settings["credential_process"]; command != "" && settings["aws_access_key_id"] == "" && settings["sso_role_name"] == "" {
+		return &keyProcess{command: command}
+	}
+	return &credentials.FileAWSCredentials{}
 }
 
 // namedRole returns the role that the environment names, if any. No address is asked on a guess, since outside a

@@ -42,6 +42,7 @@ func TestBuckets(t *testing.T) {
 	for name, test := range map[string]func(bench){
 		"faults": objectsSurviveFaults, "listing": listingsArePaged, "change": aChangedObjectFailsItsReads, "cut": aCutIsNeverAnEnd,
 		"draft": aDraftIsUnseen, "record": oneWriterOfARecordWins, "conditions": ignoredConditionsAreRefused, "file": oneWriterOfAFolderWins,
+		"false": falseRepliesAreRepeated, "once": aMovedObjectAppearsOnce,
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := bench{t, server, server.Proxy(t), server.Folder()}

@@ -14,8 +14,6 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/errgroup"
-
-	"github.com/shardline/shardline/internal/sys/pace"
 )
 
 const (
@@ -160,9 +158,7 @@ func (u *upload) Commit() error {
 func (u *upload) Discard() {
 	u.stop()
 	if _ = u.senders.Wait(); u.id != "" { // Their errors no longer matter.
-		last, cancel := pace.Outlive(u.ctx, tidyWait)
-		defer cancel()
-		_ = u.try(last, "abort", func() error { return u.AbortMultipartUpload(last, u.bucket, u.key, u.id) }) // No reader sees the parts.
+		u.abort(u.ctx, u.id)
 		u.id = ""
 	}
 }

@@ -30,7 +30,15 @@ const (
 	Deny            // It answers 403.
 	// IgnoreConditions takes the conditions off a request.
 	IgnoreConditions
+	NotFound  // It answers with a gateway's own 404.
+	ErrorInOK // It answers 200, with an error as the body.
+	PageInOK  // It answers 200, with a gateway's own page.
+	EmptyOK   // It answers 200, with nothing.
+	Full      // It answers that the store has no room.
 )
+
+// FalseReplies are the faults that pass for a success or an absence, though the server sees nothing.
+var FalseReplies = []Fault{NotFound, ErrorInOK, PageInOK, EmptyOK}
 
 // pageKeys is the most names that a proxy lets a listing have on one page.
 const pageKeys = "3"
@@ -94,6 +102,15 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refuse(w, http.StatusInternalServerError, "InternalError")
 	case Deny:
 		refuse(w, http.StatusForbidden, "AccessDenied")
+	case NotFound:
+		http.NotFound(w, r)
+	case ErrorInOK:
+		refuse(w, http.StatusOK, "InternalError")
+	case PageInOK:
+		_, _ = io.WriteString(w, "<html><body>Please sign in</body></html>") // The client may have left.
+	case EmptyOK:
+	case Full:
+		refuse(w, http.StatusBadRequest, "QuotaExceeded")
 	case Drop:
 		panic(http.ErrAbortHandler)
 	default:
