@@ -19,6 +19,10 @@ func (n backupNode) Catalog() *catalog.State { return n.state }
 func (n backupNode) AddrOf(id NodeID) string { return n.addrOf(id) }
 func (n backupNode) IsDown(id NodeID) bool   { return n.peers.IsDown(id) }
 
+func (n backupNode) Branch() (id uint64, ancestors []uint64) {
+	return n.me.BranchID(), n.me.OwnBranch().Ancestors
+}
+
 func (n backupNode) PrepareCut(done func(error)) (*consensus.Cut, error) {
 	return n.host.PrepareCut(done)
 }

@@ -60,6 +60,24 @@ type Backup struct {
 	Pin     BackupPin     `json:"pin"`
 	// Cut is a random name for the instant, from cluster version 6 on.
 	Cut uint64 `json:"cut,omitempty"`
+	// Clocks are the readings at the instant of the nodes that took part. Those of release 0.6 give none.
+	Clocks []time.Time `json:"clocks,omitempty"`
+	Lineage
+}
+
+// Lineage tells a cluster from those that run on copies of its folders, from cluster version 7 on.
+type Lineage struct {
+	Branch string `json:"branch,omitempty"`
+	// Ancestors are the branches that it has gone on from.
+	Ancestors []string `json:"ancestors,omitempty"`
+	// Recovery rises with each recovery.
+	Recovery uint64 `json:"recovery,omitempty"`
+}
+
+// BackupsQuestion is the body of GetBackups.
+type BackupsQuestion struct {
+	// Fresh has the catalog's leader confirm even that backups are not continuous. Nodes of release 0.6 ignore it.
+	Fresh bool `json:"fresh,omitempty"`
 }
 
 // BackupCatalog is what a backup holds besides its shards.

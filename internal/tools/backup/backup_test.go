@@ -106,9 +106,6 @@ func TestABadBackupIsRefused(t *testing.T) {
 		change func([]byte) []byte // nil removes the file
 		cause  string
 	}{
-		"unfinished":             {"backup.json", nil, "never finished"},
-		"truncated index":        {"backup.json", halve, "backup.json fails its checksum"},
-		"edited index":           {"backup.json", replace(`"taken":"2`, `"taken":"3`), "backup.json fails its checksum"},
 		"newer format":           {"backup.json", replace(`"format":7`, `"format":99`), "format 99"},
 		"missing manifest":       {"instant.json", nil, "instant.json"},
 		"truncated manifest":     {"instant.json", halve, "instant.json fails its checksum"},

@@ -29,7 +29,7 @@ func (h *history) layersBelow(shard int) (chain []Layer, level int) {
 		return nil, 0
 	}
 	for i, layer := range chain {
-		if size, _ := h.sizes.Load(layer.path(h.dir, shard)); size != layer.Bytes {
+		if h.lacks(storedLayer{layer, shard, layer.path(h.dir, shard)}) {
 			return chain[:i], 0
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
@@ -21,29 +20,24 @@ import (
 const failurePause = 5 * time.Second
 
 // Repeat adds an instant to dir at each interval, and gives it to stored, until ctx ends. It outlasts failures, unless the
-// first backup meets one that is not the cluster's. From its first try until Stop, the cluster's drains wait for backups.
+// first backup meets one that is not the cluster's. Otherwise the cluster's drains wait for backups from its first try until Stop.
 func (t *Taker) Repeat(ctx context.Context, dir string, every time.Duration, stored func(*Manifest)) error {
 	if version := t.Cluster.ClusterVersion(); version < wire.Version6 {
 		return fmt.Errorf("continuous backups need cluster version 6, and this cluster has %d; upgrade its nodes", version)
 	}
 	t.every = every
-	var searching sync.WaitGroup
-	defer searching.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	for hasWorked := false; ; {
 		next := time.Now().Add(every)
 		m, err := t.Take(ctx, dir)
 		switch _, isFinal := errors.AsType[refusal](err); {
 		case err == nil:
-			if !hasWorked {
-				searching.Go(func() { t.keepFindingDamage(ctx, dir) })
-			}
 			hasWorked = true
 			stored(m)
 		case ctx.Err() != nil:
+		case isFinal && hasWorked:
+			return Abandoned{fmt.Errorf("no backup was made: %w", err)}
 		case isFinal || !hasWorked && !passing(err):
-			return fmt.Errorf("no backup was made: %w", err)
+			return t.withdraw(ctx, fmt.Errorf("no backup was made: %w", err))
 		default:
 			t.warn(fmt.Errorf("no backup was made, and another will be tried: %w", err))
 			next = time.Now().Add(min(every, failurePause))
@@ -54,10 +48,34 @@ func (t *Taker) Repeat(ctx context.Context, dir string, every time.Duration, sto
 	}
 }
 
+// Abandoned is the error of continuous backups that have ended while the cluster's drains wait for them.
+type Abandoned struct{ error }
+
+func (a Abandoned) Unwrap() error { return a.error }
+
+// withdraw takes back the mark of a command that has stored nothing, unless another has gone on from it.
+func (t *Taker) withdraw(ctx context.Context, cause error) error {
+	if t.ownMark == nil {
+		return cause
+	}
+	err := t.changeMark(ctx, func(mark *admin.BackupMark) error {
+		if mark.Begun == t.ownMark.Begun && mark.Stored == t.ownMark.Stored {
+			endContinuous(mark)
+		}
+		return nil
+	})
+	if err != nil {
+		return Abandoned{errors.Join(cause, err)}
+	}
+	return cause
+}
+
+func endContinuous(mark *admin.BackupMark) { mark.Folder, mark.Every, mark.Since = "", 0, time.Time{} }
+
 // Stop tells the cluster that its backups are no longer continuous.
 func (t *Taker) Stop(ctx context.Context) error {
 	return t.changeMark(ctx, func(mark *admin.BackupMark) error {
-		mark.Folder, mark.Every, mark.Since = "", 0, time.Time{}
+		endContinuous(mark)
 		return nil
 	})
 }
@@ -74,14 +92,17 @@ func (t *Taker) markBegun(ctx context.Context, h *history) (number uint64, err e
 		}
 	}
 	err = t.changeMark(ctx, func(mark *admin.BackupMark) error {
-		if mark.Folder != folder {
+		isFirst := mark.Folder != folder
+		if isFirst {
 			if err := t.checkFirst(ctx, h, mark); err != nil {
 				return err
 			}
 			mark.Folder, mark.Since = folder, time.Now().UTC()
 		}
 		mark.Begun++
-		mark.Every, number = t.every, mark.Begun
+		if mark.Every, number = t.every, mark.Begun; isFirst || t.ownMark != nil {
+			t.ownMark = new(*mark)
+		}
 		return nil
 	})
 	return number, err

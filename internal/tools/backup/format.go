@@ -44,7 +44,9 @@ type Manifest struct {
 	Shards  []Shard             `json:"shards"`
 	// Cut is admin.Backup's.
 	Cut uint64 `json:"cut,omitempty"`
-	// HasEarlier says that the folder had an index when the instant was taken.
+	// Branch is admin.Lineage's.
+	Branch string `json:"branch,omitempty"`
+	// HasEarlier says that the folder had instants when this one was taken. Release 0.6 then leaves a folder without an index alone.
 	HasEarlier bool `json:"has_earlier,omitempty"`
 }
 

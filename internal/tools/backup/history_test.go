@@ -166,16 +166,18 @@ func TestAnInstantDoesNotBuildOnAMissingLayer(t *testing.T) {
 	requireScores(t, restore(t, dir, 1), scores)
 
 	require.NoError(t, os.Remove(filepath.Join(dir, "backup.json")))
-	_, err := taker.Take(bounded(t), dir)
-	require.ErrorContains(t, err, "has instants but no backup.json")
+	require.Len(t, add(t, taker, dir).Shards[0].Earlier, 2)
+	instants, err := backup.List(t.Context(), dir)
+	require.NoError(t, err)
+	require.Len(t, instants, 4, "the index is made again from the manifests")
 	old := t.TempDir()
 	require.NoError(t, os.CopyFS(old, os.DirFS(filepath.Join(releases, "0.5", "backup"))))
 	_, err = taker.Take(bounded(t), old)
 	require.ErrorContains(t, err, "before 0.6")
 }
 
-// A cluster that goes on from older disks gives the numbers of the last instant's tuples to others.
-func TestAnInstantDoesNotBuildOnAnotherHistory(t *testing.T) {
+// A cluster that goes on from copies of its folders may be a rehearsal.
+func TestAHistoryRefusesAnotherBranch(t *testing.T) {
 	t.Parallel()
 	options, dir, older := localcluster.Options{Dir: t.TempDir(), Nodes: 1, Shards: 1}, t.TempDir(), t.TempDir()
 	cluster := clustertest.Start(t, options)
@@ -197,8 +199,15 @@ func TestAnInstantDoesNotBuildOnAnotherHistory(t *testing.T) {
 	for range 20 {
 		shared = append(shared, writeScores(t, client, 500)...)
 	}
-	add(t, newTaker(t, cluster.Addrs()...), dir)
-	requireScores(t, restore(t, dir, 1), shared)
+	taker, before := newTaker(t, cluster.Addrs()...), folderBytes(t, dir)
+	taker.Keep = time.Nanosecond
+	_, err := taker.Take(bounded(t), dir)
+	require.ErrorContains(t, err, "another branch of this cluster")
+	require.NoError(t, os.Rename(filepath.Join(dir, "backup.json"), filepath.Join(dir, "backup.json.away")))
+	_, err = taker.Take(bounded(t), dir)
+	require.ErrorContains(t, err, "another branch of this cluster")
+	require.Equal(t, before, folderBytes(t, dir))
+	requireScores(t, restore(t, take(t, taker), 1), shared)
 }
 
 // Both histories begin their term with a backup of an idle cluster, so their logs first differ in the middle of that term.

@@ -43,7 +43,15 @@ func OpenAt(ctx context.Context, dir string, at time.Time) (*Backup, error) {
 			return nil, fmt.Errorf("the first instant in %s is %s, which is after %s", dir, instants[0].Taken.Format(TimeLayout), at.UTC().Format(TimeLayout))
 		}
 	}
-	m, err := instants[last].manifest(ctx, dir)
+	b, err := open(ctx, dir, instants[last])
+	if errors.Is(err, ErrDamaged) && last > 0 {
+		err = fmt.Errorf("%w; the instant before, --at %s, may be whole", err, instants[last-1].Taken.Format(TimeLayout))
+	}
+	return b, err
+}
+
+func open(ctx context.Context, dir string, instant Instant) (*Backup, error) {
+	m, err := instant.manifest(ctx, dir)
 	if err != nil {
 		return nil, err
 	}

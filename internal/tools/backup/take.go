@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -18,6 +19,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
+	"github.com/shardline/shardline/internal/tools/storage"
 )
 
 const (
@@ -51,23 +53,29 @@ type Taker struct {
 	Progress func(bytes int)
 	// StartingOver is told why what was copied so far is of no use.
 	StartingOver func(cause error)
-	// Warn, unless it is nil, is told of failures that do not end the command, perhaps from two goroutines.
+	// Warn, unless it is nil, is told of failures that do not end the command.
 	Warn func(error)
 	// Keep is how far back the history must reach. Zero keeps all of it.
 	Keep time.Duration
 	// every is set by Repeat.
-	every time.Duration
-	// damaged has the errors of layers, by path.
-	damaged sync.Map
+	every  time.Duration
+	checks checks
+	// lineage is that of the last instant that it has stored.
+	lineage admin.Lineage
+	// ownMark is the cluster's mark as it was last written, if this Taker has made the backups continuous.
+	ownMark *admin.BackupMark
 }
 
-// Take adds an instant to the history in dir, which may also be empty or absent. After an error, the earlier instants are as they were.
+// Take adds an instant to the history in dir, which may also be empty or absent. After an error, the instants that Keep needs are as they were.
 func (t *Taker) Take(ctx context.Context, dir string) (*Manifest, error) {
 	h, err := openHistory(ctx, dir)
 	if err != nil {
 		return nil, err
 	}
 	defer h.release()
+	if h.isRebuilt && len(h.Instants) > 0 {
+		t.warn(fmt.Errorf("%s was missing or damaged, and is made again from the instants' manifests", storage.Join(dir, indexName)))
+	}
 	if err := t.avoidDamage(ctx, h); err != nil {
 		return nil, err
 	}
@@ -89,13 +97,22 @@ func (t *Taker) try(ctx context.Context, h *history) (*Manifest, error) {
 	if err := t.begin(ctx, h.last, &begun); err != nil {
 		return nil, err
 	}
-	instant := h.newInstant(time.Now())
-	m := &Manifest{Taken: instant.Taken, Catalog: begun.Catalog, Cut: begun.Cut, HasEarlier: len(h.Instants) > 0}
-	if m.Shards, err = t.copyShards(ctx, h, instant.Name, begun); err == nil {
+	pinned, unpin := context.WithCancel(ctx)
+	var keeping sync.WaitGroup
+	keeping.Go(func() { t.keep(pinned, begun.Pin) })
+	defer keeping.Wait()
+	defer unpin()
+	instant, err := t.admit(ctx, h, begun)
+	if err != nil {
+		return nil, err
+	}
+	m := &Manifest{Taken: instant.Taken, Catalog: begun.Catalog, Cut: begun.Cut, Branch: begun.Branch, HasEarlier: len(h.Instants) > 0}
+	m.Shards, err = t.copyShards(ctx, h, instant.Name, begun.Pin)
+	if unpin(); err == nil {
 		err = writeManifest(ctx, h.dir, instant.Name, m)
 	}
 	if err != nil {
-		// Even if ctx has ended. What stays is removed after the next instant.
+		// Even if ctx has ended. What stays is removed by the next backup.
 		last, cancel := context.WithTimeout(context.WithoutCancel(ctx), removeTimeout)
 		defer cancel()
 		_ = h.clear(last, instant.Name, nil)
@@ -104,13 +121,28 @@ func (t *Taker) try(ctx context.Context, h *history) (*Manifest, error) {
 	if err := h.commit(ctx, instant, m, t.Keep); err != nil {
 		return nil, err
 	}
+	t.checks.noteStored(h.dir, m)
+	t.lineage = begun.Lineage
 	if err := t.markStored(ctx, number, m); err != nil {
 		t.warn(fmt.Errorf("the backup is stored, but the cluster was not told so: %w", err))
 	}
-	if err := h.prune(ctx); err != nil {
+	if err := h.prune(ctx, h.folders); err != nil {
 		t.warn(fmt.Errorf("the backup is stored, but some old files are left for the next to remove: %w", err))
 	}
 	return m, nil
+}
+
+// admit names the instant, and makes its folder. A cluster or a clock that is refused has changed nothing.
+func (t *Taker) admit(ctx context.Context, h *history, begun admin.Backup) (Instant, error) {
+	now, err := agreedTime(time.Now(), begun.Clocks)
+	if err = cmp.Or(h.checkCluster(begun.Catalog.Cluster), h.checkBranch(begun.Lineage, t.lineage), err); err != nil {
+		return Instant{}, err
+	}
+	instant := h.newInstant(now)
+	if err := t.makeRoom(ctx, h, instant.Taken); err != nil {
+		return Instant{}, err
+	}
+	return instant, storage.For(h.dir).MakeDir(storage.Join(h.dir, instant.Name))
 }
 
 func (t *Taker) warn(err error) {
@@ -168,18 +200,10 @@ func (t *Taker) call(ctx context.Context, command string, request any, maxWait t
 	return reply.Body, err
 }
 
-func (t *Taker) copyShards(ctx context.Context, h *history, instant string, begun admin.Backup) ([]Shard, error) {
-	pin := begun.Pin
+func (t *Taker) copyShards(ctx context.Context, h *history, instant string, pin admin.BackupPin) ([]Shard, error) {
 	// One shard's failure does not cut off the writes of others, which could then reach a bucket after those of the next try.
 	writing := ctx
 	copying, ctx := errgroup.WithContext(ctx)
-	var keeping sync.WaitGroup
-	keeping.Go(func() { t.keep(ctx, pin) })
-	defer keeping.Wait()
-	if err := h.begin(instant, begun.Catalog); err != nil {
-		copying.Go(func() error { return err }) // This ends the pin.
-		return nil, copying.Wait()
-	}
 	// The next shards are read while the last ones become durable.
 	copying.SetLimit(2 * parallelShards)
 	reading := make(chan struct{}, parallelShards)

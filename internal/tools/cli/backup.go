@@ -84,7 +84,11 @@ func (f *backupFlags) run(cmd *cobra.Command, args []string) error {
 			return taker.Stop(ctx)
 		case f.every > 0:
 			outliveClosedPipes()
-			return taker.Repeat(ctx, args[0], f.every, func(m *backup.Manifest) { _ = f.print(cmd, args[0], m) }) // Backups matter more than their log.
+			err := taker.Repeat(ctx, args[0], f.every, func(m *backup.Manifest) { _ = f.print(cmd, args[0], m) }) // Backups matter more than their log.
+			if _, is := errors.AsType[backup.Abandoned](err); is {
+				return stoppedPartway(err, "drains wait until you start the backups again, or run `shardline backup --stop`")
+			}
+			return err
 		}
 		var finish func()
 		taker.Progress, finish = byteProgress(cmd, "backing up", -1)

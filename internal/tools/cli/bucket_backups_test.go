@@ -24,7 +24,7 @@ func backupsToABucket(t *testing.T, store *s3test.Server) {
 	b.proxy.Inject(func(*http.Request) s3test.Fault { return s3test.IgnoreConditions })
 	b.fails(2, "ignores the conditions", "backup", b.folder+"/unfit")
 
-	for _, last := range []string{"shard-0001", "instant.json", "backup.json"} {
+	for _, last := range []string{"shard-0001", "instant.json"} {
 		arrived, release := b.holdAt(isWriteOf(last))
 		backup := b.start("backup", b.folder+"/monday")
 		b.await(arrived)

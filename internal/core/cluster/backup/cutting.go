@@ -88,7 +88,9 @@ func (k *cutting) seekLeaders(lacking uint32) {
 
 // noteFrozen may hear of one shard from two nodes. The deposed one then fails its capture.
 func (k *cutting) noteFrozen(node consensus.NodeID, m *Reply) {
-	k.freezes[node] = m.Freeze
+	if k.freezes[node] = m.Freeze; m.Clock != 0 {
+		k.backup.Clocks = append(k.backup.Clocks, time.UnixMilli(m.Clock).UTC())
+	}
 	for _, shard := range m.Shards {
 		k.backup.Pin.Holders[shard] = uint64(node)
 	}
@@ -103,6 +105,12 @@ func (k *cutting) capture() {
 		// A clone of this node that parted from it before the freeze has other states, and must get another ID.
 		k.backup.Cut = k.s.env.Random() ^ k.reader.Salt
 	}
+	if !slices.Contains(k.nodes, k.s.node.Self()) {
+		k.backup.Clocks = append(k.backup.Clocks, k.s.env.Wall().UTC())
+	}
+	if k.backup.Catalog.ClusterVersion >= wire.Version7 {
+		k.backup.Lineage = k.lineage()
+	}
 	arrive := k.after(2, func() { k.finish(json.Marshal(k.backup)) })
 	k.round(stepCapture, nil, arrive)
 	k.readCatalog(func(catalog admin.BackupCatalog) {
@@ -112,6 +120,15 @@ func (k *cutting) capture() {
 			k.finish(nil, errcode.New(errcode.Overloaded, "a space, a bag's width or a token changed at that moment"))
 		}
 	})
+}
+
+func (k *cutting) lineage() admin.Lineage {
+	branch, ancestors := k.s.node.Branch()
+	lineage := admin.Lineage{Branch: catalog.ClusterName(branch), Recovery: catalog.Base(k.s.node.Catalog().Version)}
+	for _, ancestor := range ancestors {
+		lineage.Ancestors = append(lineage.Ancestors, catalog.ClusterName(ancestor))
+	}
+	return lineage
 }
 
 // round has every node take a step, and calls next if all succeed.

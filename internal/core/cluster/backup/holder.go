@@ -79,7 +79,7 @@ func (s *Service) OnOrder(from consensus.NodeID, m *Order) {
 		s.prepareCut(m.Backup, func(err error) { reply(&Reply{}, err) })
 	case m.Step == stepFreeze && cutting:
 		shards, err := h.cut.Freeze(s.node.Catalog().Shards, m.slack())
-		reply(&Reply{Shards: shards, Freeze: h.freeze}, err)
+		reply(&Reply{Shards: shards, Freeze: h.freeze, Clock: s.env.Wall().UnixMilli()}, err)
 	case m.Step == stepCapture && cutting && m.Freeze == h.freeze:
 		backup, mark := m.Backup, consensus.CutMark{ID: m.Cut, Follows: m.Follows}
 		h.cut.Capture(mark, func(exporters map[uint32]*store.Exporter, err error) {

@@ -7,7 +7,7 @@ type orderStep uint8
 
 const (
 	stepPrepare orderStep = iota + 1
-	stepFreeze            // SlackMillis → Shards, Freeze
+	stepFreeze            // SlackMillis → Shards, Freeze, Clock
 	stepCapture           // Freeze, Cut, Follows
 	stepRead              // Shard, Number, Parent → Chunk
 	stepKeep
@@ -45,4 +45,6 @@ type Reply struct {
 	// Freeze is random, so that repeated messages cannot pass off a later freeze as this one.
 	Freeze uint64
 	Chunk  []byte `msg:",zerocopy"`
+	// Clock is the holder's calendar time in milliseconds. Release 0.6 sends none.
+	Clock int64 `msg:",omitempty"`
 }

@@ -185,28 +185,46 @@ func (z *Order) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "ID"
-	o = append(o, 0x86, 0xa2, 0x49, 0x44)
-	o = msgp.AppendUint64(o, z.ID)
-	// string "Origin"
-	o = append(o, 0xa6, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e)
-	o = msgp.AppendUint64(o, z.Origin)
-	// string "Failure"
-	o = append(o, 0xa7, 0x46, 0x61, 0x69, 0x6c, 0x75, 0x72, 0x65)
-	o = msgp.AppendString(o, z.Failure)
-	// string "Shards"
-	o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
-	for za0001 := range z.Shards {
-		o = msgp.AppendUint32(o, z.Shards[za0001])
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.Clock == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
-	// string "Freeze"
-	o = append(o, 0xa6, 0x46, 0x72, 0x65, 0x65, 0x7a, 0x65)
-	o = msgp.AppendUint64(o, z.Freeze)
-	// string "Chunk"
-	o = append(o, 0xa5, 0x43, 0x68, 0x75, 0x6e, 0x6b)
-	o = msgp.AppendBytes(o, z.Chunk)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendUint64(o, z.ID)
+		// string "Origin"
+		o = append(o, 0xa6, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e)
+		o = msgp.AppendUint64(o, z.Origin)
+		// string "Failure"
+		o = append(o, 0xa7, 0x46, 0x61, 0x69, 0x6c, 0x75, 0x72, 0x65)
+		o = msgp.AppendString(o, z.Failure)
+		// string "Shards"
+		o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
+		for za0001 := range z.Shards {
+			o = msgp.AppendUint32(o, z.Shards[za0001])
+		}
+		// string "Freeze"
+		o = append(o, 0xa6, 0x46, 0x72, 0x65, 0x65, 0x7a, 0x65)
+		o = msgp.AppendUint64(o, z.Freeze)
+		// string "Chunk"
+		o = append(o, 0xa5, 0x43, 0x68, 0x75, 0x6e, 0x6b)
+		o = msgp.AppendBytes(o, z.Chunk)
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Clock"
+			o = append(o, 0xa5, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
+			o = msgp.AppendInt64(o, z.Clock)
+		}
+	}
 	return
 }
 
@@ -277,6 +295,12 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Chunk")
 				return
 			}
+		case "Clock":
+			z.Clock, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Clock")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -291,7 +315,7 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Reply) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.StringPrefixSize + len(z.Failure) + 7 + msgp.ArrayHeaderSize + (len(z.Shards) * (msgp.Uint32Size)) + 7 + msgp.Uint64Size + 6 + msgp.BytesPrefixSize + len(z.Chunk)
+	s = 1 + 3 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.StringPrefixSize + len(z.Failure) + 7 + msgp.ArrayHeaderSize + (len(z.Shards) * (msgp.Uint32Size)) + 7 + msgp.Uint64Size + 6 + msgp.BytesPrefixSize + len(z.Chunk) + 6 + msgp.Int64Size
 	return
 }
 

@@ -37,6 +37,8 @@ type Node interface {
 	Awake() time.Duration
 	Catalog() *catalog.State
 	View() *topology.View
+	// Branch returns the ID of the node's branch, and those of its ancestors.
+	Branch() (id uint64, ancestors []uint64)
 	// Sync calls done once View is at least as new as the catalog was at this call.
 	Sync(done func(error))
 	Leader(shard uint32) (consensus.NodeID, bool)
@@ -85,6 +87,7 @@ func (s *Service) Command(command string, body []byte, done func(reply []byte, e
 	var fields struct {
 		admin.BackupReader
 		admin.BackupChunk
+		admin.BackupsQuestion
 		Holders []consensus.NodeID `json:"holders"`
 	}
 	switch {
@@ -93,7 +96,7 @@ func (s *Service) Command(command string, body []byte, done func(reply []byte, e
 	case len(body) > 0 && json.Unmarshal(body, &fields) != nil || len(fields.Holders) > limits.Shards:
 		done(nil, errcode.New(errcode.Invalid, "the body of %s is malformed", command))
 	case command == admin.GetBackups:
-		s.describe(done)
+		s.describe(fields.Fresh, done)
 	case command == admin.BeginBackup:
 		(&cutting{s: s, id: s.env.Random() | 1, reader: fields.BackupReader, done: done, seekUntil: s.node.Awake() + leaderSeekTime}).start()
 	case command == admin.ReadBackup:
@@ -109,8 +112,9 @@ func (s *Service) Command(command string, body []byte, done func(reply []byte, e
 	}
 }
 
-// describe asks the catalog's leader only while backups are continuous, so that other drains go on without it.
-func (s *Service) describe(done func(reply []byte, err error)) {
+// describe asks the catalog's leader, since this node may not have heard that backups are continuous.
+// A drain of release 0.6 would end if that fails, so it may get this node's own answer.
+func (s *Service) describe(isFresh bool, done func(reply []byte, err error)) {
 	reply := func(err error) {
 		if err != nil {
 			done(nil, err)
@@ -118,7 +122,7 @@ func (s *Service) describe(done func(reply []byte, err error)) {
 		}
 		done(json.Marshal(s.node.View().Backups()))
 	}
-	if s.node.View().Backups().IsContinuous() {
+	if isFresh || s.node.View().Backups().IsContinuous() {
 		s.node.Sync(reply)
 	} else {
 		reply(nil)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/client/session"
@@ -46,11 +47,15 @@ func (r *Rig) backUp(ctx context.Context, dir string) error {
 	ignore := func(int) {}
 	taker := backup.Taker{Cluster: connection, MaxWait: backupTimeout, Progress: ignore, Keep: time.Second}
 	taker.StartingOver = func(error) { r.Add("backups that started over", 1) }
+	// A backup prunes before it writes, so even one that fails may leave fewer files.
+	isNew := func(entry os.DirEntry) bool {
+		return !slices.ContainsFunc(before, func(old os.DirEntry) bool { return old.Name() == entry.Name() })
+	}
 	_, failure := taker.Take(ctx, dir)
 	if failure == nil {
 		r.Add("backups", 1)
-	} else if left, _ := os.ReadDir(dir); len(left) != len(before) {
-		r.Violate(verdict.WholeBackup, "a backup failed (%v) and left %d files for %d", failure, len(left), len(before))
+	} else if left, _ := os.ReadDir(dir); slices.ContainsFunc(left, isNew) {
+		r.Violate(verdict.WholeBackup, "a backup failed (%v) and left %v for %v", failure, left, before)
 	} else if len(left) == 0 {
 		return failure
 	}
