@@ -123,11 +123,18 @@ func historyOutlastsItsCommands(t *testing.T, store *s3test.Server) {
 			b.ok("backup", "--verify", b.folder, "--at", strings.TrimSpace(instant))
 		}
 	}
-	for _, step := range []string{"PUT shard-0000", "PUT instant.json", "PUT backup.json", "DELETE"} {
+	for _, step := range []string{"PUT backup.json", "DELETE", "PUT shard-0000", "PUT instant.json", "then PUT backup.json", "then DELETE"} {
 		for _, ending := range []string{"killed", "late", "overtaken"} {
 			change()
+			b.put("20270101T000000Z-AAAAAAAAAAAA/shard-0000", "what a killed backup has left")
+			var hasManifest atomic.Bool
 			arrived, release := b.holdAt(func(r *http.Request) bool {
-				return strings.HasPrefix(r.Method+" "+path.Base(r.URL.Path), step) && !strings.Contains(r.URL.Path, "probe")
+				request := r.Method + " " + path.Base(r.URL.Path)
+				if hasManifest.Load() {
+					request = "then " + request
+				}
+				hasManifest.CompareAndSwap(false, request == "PUT instant.json")
+				return strings.HasPrefix(request, step) && !strings.Contains(r.URL.Path, "probe")
 			})
 			held := b.start(backup...)
 			b.await(arrived)
@@ -143,7 +150,7 @@ func historyOutlastsItsCommands(t *testing.T, store *s3test.Server) {
 				release(s3test.Drop)
 			case ending == "late":
 				release(s3test.None)
-			case step == "DELETE":
+			case step == "then DELETE":
 				release(s3test.None)
 				held.exits(0)
 			default:
@@ -154,6 +161,26 @@ func historyOutlastsItsCommands(t *testing.T, store *s3test.Server) {
 			requireWhole()
 		}
 	}
+
+	// A backup that has only made room does not stop another.
+	b.ok(backup...)
+	isSecond, arrivals, goOn := atomic.Bool{}, make(chan struct{}, 2), make(chan struct{})
+	b.proxy.Inject(func(r *http.Request) s3test.Fault {
+		if !isWriteOf("instant.json")(r) {
+			return s3test.None
+		}
+		if arrivals <- struct{}{}; isSecond.Swap(true) {
+			return s3test.Deny
+		}
+		<-goOn
+		return s3test.None
+	})
+	first := b.start("backup", b.folder)
+	b.await(arrivals)
+	b.fails(2, "refuses these keys", backup...)
+	close(goOn)
+	first.exits(0)
+	requireWhole()
 
 	b.proxy.Heal()
 	var racing sync.WaitGroup
