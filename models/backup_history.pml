@@ -6,6 +6,8 @@
  * NO_CONDITION  The index is replaced whatever it holds.
  * LIST_LATE     The folders to prune are listed after the commit.
  * OWN_FILES     Pruning keeps only the kept instants' own files.
+ * DROP_LAST     Making room removes the last instant's files too.
+ * ANY_PARENT    A run that is overtaken commits whatever the index's last instant is.
  * ANY_STORED    The drain waits for any further backup to be stored, also one that began before its take.
  * REACH         Asserts that no drain saves after a file was pruned.
  */
@@ -23,6 +25,23 @@ active [3] proctype backup() {
   byte own = 1 << _pid, seen, parent, parentNeeds, listed, number, caught, needs, doomed;
   atomic { seen = version; parent = last; parentNeeds = lastNeeds };
   listed = files;
+  /* One of them may make room first, which drops the earlier instant and removes only what that needed. */
+  if
+  :: atomic {
+      _pid == 2;
+      if
+      :: seen != version -> goto done
+      :: else
+      fi;
+      version++; seen = version; doomed = earlierNeeds; earlier = 0; earlierNeeds = 0
+    };
+#ifdef DROP_LAST
+    atomic { files = files & ~doomed; doomed = 0 }
+#else
+    atomic { files = files & ~(doomed & ~parentNeeds); doomed = 0 }
+#endif
+  :: skip
+  fi;
   atomic { begun++; number = begun };
   caught = takes;
   if
@@ -33,7 +52,11 @@ active [3] proctype backup() {
   atomic {
 #ifndef NO_CONDITION
     if
-    :: seen != version -> goto done
+#ifdef ANY_PARENT
+    :: seen != version && parent == 0 -> goto done
+#else
+    :: seen != version && (parent == 0 || parent != last) -> goto done
+#endif
     :: else
     fi;
 #endif

@@ -19,6 +19,8 @@ const (
 	BackupMarkKey = "backup"
 	// OriginsKey is the Setting with the names of the clusters from which this one was restored, between spaces.
 	OriginsKey = "origins"
+	// LastSpacesKey is the Setting with Backups.LastSpaces, as JSON.
+	LastSpacesKey = "origins/last-spaces"
 )
 
 // BackupMark says how far a cluster's backups have come.
@@ -42,6 +44,8 @@ func (m BackupMark) IsContinuous() bool { return m.Every > 0 }
 type Backups struct {
 	BackupMark
 	Origins []string `json:"origins,omitempty"`
+	// LastSpaces has the highest space ID that each origin had given out at the instant of its backup. Release 0.6 noted none.
+	LastSpaces map[string]uint64 `json:"last_spaces,omitempty"`
 }
 
 // BackupReader describes the program that takes a backup.

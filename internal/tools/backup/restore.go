@@ -3,6 +3,8 @@ package backup
 import (
 	"cmp"
 	"context"
+	"encoding/json"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -52,15 +54,21 @@ func (b *Backup) Restore(ctx context.Context, dataDir string, replicas int, prog
 }
 
 func (b *Backup) restoredSettings() (settings []admin.Setting) {
-	origins := []string{b.Catalog.Cluster}
+	origins, lastSpaces := []string{b.Catalog.Cluster}, map[string]uint64{}
 	for _, setting := range b.Catalog.Settings {
-		if setting.Key == admin.OriginsKey {
+		switch setting.Key {
+		case admin.OriginsKey:
 			origins = append(origins, strings.Fields(setting.Value)...)
-		} else {
+		case admin.LastSpacesKey:
+			_ = json.Unmarshal([]byte(setting.Value), &lastSpaces) // A drain refuses what it cannot tell without them.
+		default:
 			settings = append(settings, auth.DateRecord(setting, b.Taken))
 		}
 	}
-	settings = append(settings, admin.Setting{Key: admin.OriginsKey, Value: strings.Join(origins[:min(len(origins), mostOrigins)], " ")})
+	origins, lastSpaces[b.Catalog.Cluster] = origins[:min(len(origins), mostOrigins)], b.Catalog.LastSpace
+	maps.DeleteFunc(lastSpaces, func(origin string, _ uint64) bool { return !slices.Contains(origins, origin) })
+	value, _ := json.Marshal(lastSpaces) // It is plain data.
+	settings = append(settings, admin.Setting{Key: admin.OriginsKey, Value: strings.Join(origins, " ")}, admin.Setting{Key: admin.LastSpacesKey, Value: string(value)})
 	slices.SortFunc(settings, func(a, b admin.Setting) int { return cmp.Compare(a.Key, b.Key) })
 	return settings
 }

@@ -108,7 +108,8 @@ func (t *Taker) try(ctx context.Context, h *history) (*Manifest, error) {
 	}
 	m := &Manifest{Taken: instant.Taken, Catalog: begun.Catalog, Cut: begun.Cut, Branch: begun.Branch, HasEarlier: len(h.Instants) > 0}
 	m.Shards, err = t.copyShards(ctx, h, instant.Name, begun.Pin)
-	if unpin(); err == nil {
+	unpin()
+	if keeping.Wait(); err == nil {
 		err = writeManifest(ctx, h.dir, instant.Name, m)
 	}
 	if err != nil {

@@ -38,6 +38,9 @@ func TestBuckets(t *testing.T) {
 	}
 	for name, test := range map[string]func(*testing.T, *s3test.Server){
 		"followers": followersOfABucket, "backups": backupsToABucket, "history": historyOutlastsItsCommands, "lost site": campaignOutlastsItsSite,
+		"held parts": heldPartsInABucket, "restore at each request": everyRowOnceAfterARestore, "lost replies": everyRowOnceAfter(s3test.LoseReply),
+		"404s": everyRowOnceAfter(s3test.NotFound), "errors in 200s": everyRowOnceAfter(s3test.ErrorInOK), "pages in 200s": everyRowOnceAfter(s3test.PageInOK),
+		"empty 200s": everyRowOnceAfter(s3test.EmptyOK), "full store": everyRowOnceAfter(s3test.Full),
 	} {
 		t.Run(name, func(t *testing.T) { // These need clusters of their own.
 			t.Parallel()

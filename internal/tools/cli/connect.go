@@ -88,9 +88,7 @@ func (f *clientFlags) withSpace(cmd *cobra.Command, do func(context.Context, bul
 
 func (f *clientFlags) withSpaceBy(connectBy context.Context, cmd *cobra.Command, do func(context.Context, bulk.Space) error) error {
 	return f.withSessionBy(connectBy, cmd, func(ctx context.Context, space bulk.Space) (err error) {
-		looking, cancel := f.bounded(ctx)
-		defer cancel()
-		if space.ID, err = space.Session.SpaceID(looking, cmp.Or(f.space, admin.DefaultSpace)); err != nil {
+		if space.ID, err = space.Session.SpaceID(connectBy, cmp.Or(f.space, admin.DefaultSpace)); err != nil {
 			return err
 		}
 		return do(ctx, space)

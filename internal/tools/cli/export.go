@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"os"
 	"slices"
 	"strings"
@@ -97,6 +96,9 @@ files, and with --follow it goes on doing so as results arrive.`,
 		if f.salvage {
 			count, err := f.salvageDrain(cmd.Context(), export)
 			return f.report(cmd, flags, count, err)
+		}
+		if f.folder.IsPatient = f.folder.Follow && !cmd.Flags().Changed("timeout"); f.folder.IsPatient {
+			flags.timeout = century // A follower outlasts any outage, from its first connection on.
 		}
 		connected := false
 		err = flags.withSpace(cmd, func(ctx context.Context, space bulk.Space) (err error) {
@@ -309,16 +311,15 @@ func (f *exportFlags) run(ctx context.Context, cmd *cobra.Command, export export
 		return 0, err
 	}
 	defer release()
-	var status admin.Status
-	if err := callAdmin(ctx, export.Space, admin.GetStatus, &status); err != nil {
+	cluster, err := export.Cluster(ctx)
+	if err != nil {
 		return 0, err
 	}
-	if f.folder.Follow && !cmd.Flags().Changed("timeout") {
-		export.Space.MaxWait = math.MaxInt64 // a follower outlasts any outage
-		ctx = storage.WithPatience(ctx, math.MaxInt64)
+	if f.folder.IsPatient {
+		ctx = storage.WithPatience(ctx, century)
 	}
 	if f.folder.Path != "" {
-		return export.DrainToFolder(ctx, f.folder, status.Cluster)
+		return export.DrainToFolder(ctx, f.folder, cluster)
 	}
-	return export.Drain(ctx, f.output, status.Cluster)
+	return export.Drain(ctx, f.output, cluster)
 }

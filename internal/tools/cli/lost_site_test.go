@@ -160,6 +160,9 @@ func historyOutlastsItsCommands(t *testing.T, store *s3test.Server) {
 			}
 			requireWhole()
 		}
+		// The node would keep the instants of the killed backups for a while, and has room for only a few.
+		b.cluster.Kill(0)
+		require.NoError(t, b.cluster.Restart(t.Context(), 0))
 	}
 
 	// A backup that has only made room does not stop another.

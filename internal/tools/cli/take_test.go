@@ -60,7 +60,7 @@ func TestMembersAreNeitherTakenNorDrained(t *testing.T) {
 	for _, take := range []string{"in", "inp"} {
 		s.fails(2, "member of a group", take, jobs, "--max", "40")
 	}
-	s.fails(4, "member of a group", "export", jobs, "--drain", "-o", "jobs.csv")
+	s.fails(2, "member of a group", "export", jobs, "--drain", "-o", "jobs.csv")
 	s.start("rdp", `("reduce", 7)`).exits(1)
 	s.prints("1", "cancel", jobs)
 	s.ok("rd", `("reduce", 7)`)

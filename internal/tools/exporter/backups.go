@@ -4,11 +4,13 @@ package exporter
 // had saved by then would so come twice. While the cluster's backups are continuous, a drain therefore saves a take
 // only once a backup that began after it is stored. The latest backup then has every saved take, and the drain goes on
 // from it as it does after a kill. models/backup_history.pml checks this.
+//
+// Meanwhile the drain goes on taking. It is then "held": it saves only the plan of its rounds (rounds.go), from which
+// a later run can repeat them all.
 
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"slices"
 	"time"
 
@@ -21,46 +23,89 @@ import (
 )
 
 const (
-	// longerRounds keeps up the rate of a drain that can save only once for each backup.
-	longerRounds = 8
-	askEvery     = 250 * time.Millisecond
+	askEvery = 250 * time.Millisecond
 	// lateBackups is after how many intervals a drain says what it is waiting for.
 	lateBackups = 2
 )
 
-func (d *drain) askBackups(ctx context.Context) (backups admin.Backups, err error) {
-	if d.Space.Session.ClusterVersion() < wire.Version6 {
-		return backups, nil
-	}
-	for {
-		reply, err := d.Space.Call(ctx, wire.Request{Op: wire.OpAdmin, Name: admin.GetBackups})
+// ask repeats a question for as long as the space's MaxWait, while the cluster cannot answer it.
+func (e Export) ask(ctx context.Context, command string, question, answer any) error {
+	body, _ := json.Marshal(question) // It is plain data.
+	for began := time.Now(); ; {
+		reply, err := e.Space.Call(ctx, wire.Request{Op: wire.OpAdmin, Name: command, Body: body})
 		if err == nil {
-			err = json.Unmarshal(reply.Body, &backups)
-			d.state.Waits = backups.IsContinuous()
-			return backups, err
+			return json.Unmarshal(reply.Body, answer)
 		}
-		// A catalog without a leader takes no backup, which is one more reason to wait.
-		if !errors.Is(err, &errcode.Error{Code: errcode.Unavailable}) || errors.Is(err, context.DeadlineExceeded) || !pace.Sleep(ctx, askEvery) {
-			return backups, err
+		if !errcode.IsTrouble(err) && !errcode.Is(err, errcode.Timeout) || time.Since(began) >= e.Space.MaxWait || !pace.Sleep(ctx, askEvery) {
+			return err
 		}
+		e.Space.Session.Leave() // It may be only this node that is cut off.
 	}
 }
 
-// awaitBackup returns once a backup has all that the drain has done so far, or if backups are not continuous.
+// Cluster returns the name that tells the space's cluster from others.
+func (e Export) Cluster(ctx context.Context) (string, error) {
+	var status admin.Status
+	err := e.ask(ctx, admin.GetStatus, struct{}{}, &status)
+	return status.Cluster, err
+}
+
+func (d *drain) askBackups(ctx context.Context) error {
+	if d.Space.Session.ClusterVersion() < wire.Version6 {
+		return nil
+	}
+	var backups admin.Backups
+	err := d.ask(ctx, admin.GetBackups, admin.BackupsQuestion{Fresh: true}, &backups)
+	if err == nil {
+		d.backups, d.state.Waits = backups, backups.IsContinuous()
+	}
+	return err
+}
+
+// hold is a drain's wait for a backup.
+type hold struct {
+	// after is the number of the last backup that may lack some of its takes.
+	after   uint64
+	since   time.Time
+	isNoted bool
+}
+
+// holdIfContinuous holds the drain until a backup has all that it has done so far.
+func (d *drain) holdIfContinuous(ctx context.Context) error {
+	err := d.askBackups(ctx)
+	if d.hold = nil; err == nil && d.backups.IsContinuous() {
+		d.hold = &hold{after: d.backups.Begun, since: time.Now()}
+	}
+	return err
+}
+
+// isCovered reports whether the drain need not wait for a backup.
+func (d *drain) isCovered(ctx context.Context) (bool, error) {
+	if d.hold == nil {
+		return true, nil
+	}
+	if err := d.askBackups(ctx); err != nil {
+		return false, err
+	}
+	if !d.backups.IsContinuous() || d.backups.Stored > d.hold.after {
+		return true, nil
+	}
+	if !d.hold.isNoted && time.Since(d.hold.since) > lateBackups*d.backups.Every {
+		d.Note("the drain waits for the cluster's next backup, which is late; run `shardline backup --every` again, or end the backups with `shardline backup --stop`")
+		d.hold.isNoted = true
+	}
+	return false, nil
+}
+
 func (d *drain) awaitBackup(ctx context.Context) error {
-	backups, err := d.askBackups(ctx)
-	begun, since, isNoted := backups.Begun, time.Now(), false
-	for err == nil && backups.IsContinuous() && backups.Stored <= begun {
-		if !isNoted && time.Since(since) > lateBackups*backups.Every {
-			d.Note("the drain waits for the cluster's next backup, which is late; run `shardline backup --every` again, or end the backups with `shardline backup --stop`")
-			isNoted = true
+	for {
+		if isCovered, err := d.isCovered(ctx); isCovered || err != nil {
+			return err
 		}
 		if !pace.Sleep(ctx, askEvery) {
 			return ctx.Err()
 		}
-		backups, err = d.askBackups(ctx)
 	}
-	return err
 }
 
 // continuesInRestored reports whether another cluster is a restored one that has every saved take of the drain.
@@ -68,8 +113,8 @@ func (d *drain) continuesInRestored(ctx context.Context) (bool, error) {
 	if d.state.Salvaged {
 		return false, nil
 	}
-	if d.state.Take == 0 && d.state.Waits { // The latest backup may be from before its first take.
-		if backups, err := d.askBackups(ctx); err != nil || slices.Contains(backups.Origins, d.state.Cluster) {
+	if d.state.hasOnlyHeldTakes() { // The latest backup may be from before its first take.
+		if err := d.askBackups(ctx); err != nil || slices.Contains(d.backups.Origins, d.state.Cluster) {
 			return err == nil, err
 		}
 	}
@@ -80,20 +125,51 @@ func (d *drain) continuesInRestored(ctx context.Context) (bool, error) {
 	return known, err
 }
 
+func (s *drainState) hasOnlyHeldTakes() bool { return s.Take == 0 && s.Waits && !s.Salvaged }
+
+// releasedTakes bounds a round of release 0.6, which listed none.
+const releasedTakes = 8 * partTakes
+
 // acknowledgeAgain frees the tuples of the last saved takes, whose backup came before their acknowledgement.
 // One that fails only takes room until the space is emptied.
 func (d *drain) acknowledgeAgain(ctx context.Context) {
+	own := savedTakes{ID: d.state.ID, Rounds: d.state.Rounds, End: d.state.Take}
+	if own.Rounds == nil {
+		first := own.End - min(own.End, releasedTakes)
+		own.Rounds = []round{{Bag: d.state.Bag, First: first}, {Bag: d.state.EarlierBag, First: first}}
+	}
 	var group errgroup.Group
 	group.SetLimit(parallelAcknowledgements)
-	for _, bag := range [][]byte{d.state.Bag, d.state.EarlierBag} {
-		for take := d.state.Take - min(d.state.Take, longerRounds*partTakes); take < d.state.Take && bag != nil; take++ {
-			request := d.request(wire.OpAcknowledge, take)
-			request.Pattern = bag
-			group.Go(func() error {
-				_, _ = d.Space.Call(ctx, request)
-				return nil
-			})
+	for _, takes := range append(slices.Clip(d.state.Before), own) {
+		for _, r := range takes.Rounds {
+			for take := r.First; take < takes.End && !r.endsBefore(take) && r.Bag != nil; take++ {
+				request := d.request(wire.OpAcknowledge, take)
+				request.Pattern, request.Name = r.Bag, wire.DrainName(takes.ID, take)
+				group.Go(func() error {
+					_, _ = d.Space.Call(ctx, request)
+					return nil
+				})
+			}
 		}
 	}
 	_ = group.Wait() // None fails.
+}
+
+// savedTakes are those of a drain's rounds up to End.
+type savedTakes struct {
+	ID     string  `json:"id"`
+	Rounds []round `json:"rounds"`
+	End    uint64  `json:"end"`
+	// After is that of the drain's hold.
+	After uint64 `json:"after"`
+}
+
+// follow keeps in a held part the takes of the parts before it, as far as the backup that has its own may lack their acknowledgements.
+// It returns those for the next part.
+func (d *drain) follow(before []savedTakes) []savedTakes {
+	if d.hold == nil {
+		return nil
+	}
+	d.state.Before = slices.DeleteFunc(slices.Clone(before), func(takes savedTakes) bool { return takes.After+1 < d.hold.after })
+	return append(slices.Clip(d.state.Before), savedTakes{d.state.ID, d.state.Rounds, d.state.Take, d.hold.after})
 }

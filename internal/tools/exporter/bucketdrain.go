@@ -44,10 +44,33 @@ type folderRecord struct {
 	Columns string `json:"columns"`
 	// Unfinished is the state of a drain that has not ended.
 	Unfinished *drainState `json:"unfinished,omitempty"`
+	// Later has those of the drains that have begun while it was held for a backup, in order.
+	Later []*drainState `json:"later,omitempty"`
 	// Committed may still have its hidden name.
 	Committed *stagedPart `json:"committed,omitempty"`
 	// Last has the final state of the last drain from each space.
 	Last map[uint64]*drainState `json:"last,omitempty"`
+}
+
+func (r *folderRecord) drains() []*drainState {
+	if r.Unfinished == nil {
+		return nil
+	}
+	return append([]*drainState{r.Unfinished}, r.Later...)
+}
+
+// setDrain replaces or adds the state of a drain, or with nil removes it.
+func (r *folderRecord) setDrain(id string, state *drainState) {
+	all := r.drains()
+	if i := slices.IndexFunc(all, func(s *drainState) bool { return s.ID == id }); i >= 0 {
+		all[i] = state
+	} else {
+		all = append(all, state)
+	}
+	all = slices.DeleteFunc(all, func(s *drainState) bool { return s == nil })
+	if r.Unfinished, r.Later = nil, nil; len(all) > 0 {
+		r.Unfinished, r.Later = all[0], all[1:]
+	}
 }
 
 type stagedPart struct {
@@ -63,7 +86,9 @@ type bucketFolder struct {
 	note   func(message string)
 	stored *storage.Record
 	record folderRecord
-	// published counts the rows that have become visible since writePart began.
+	// open counts the open parts, which are the record's first drains.
+	open int
+	// published counts the rows that have become visible since the last part ended.
 	published uint64
 	// isTidy is set once the run has looked for strays. Those are the hidden parts of other runs, which none can
 	// commit once this one has replaced the record that it read before it listed them.
@@ -71,8 +96,8 @@ type bucketFolder struct {
 	strays []string
 }
 
-func (f *bucketFolder) close()             {}
-func (f *bucketFolder) isUnfinished() bool { return f.record.Unfinished != nil }
+func (f *bucketFolder) close()              {}
+func (f *bucketFolder) hasUnfinished() bool { return len(f.record.drains()) > f.open }
 
 func (f *bucketFolder) lastPart(space uint64) (*drainState, string, error) {
 	return f.record.Last[space], f.Path + recordName, nil
@@ -104,7 +129,7 @@ func (f *bucketFolder) adopt(ctx context.Context, e Export) error {
 		return nil
 	}
 	entries, err := storage.ReadDir(ctx, f.Path)
-	if err == nil && (f.isUnfinished() || slices.ContainsFunc(entries, isPart)) {
+	if err == nil && (f.hasUnfinished() || slices.ContainsFunc(entries, isPart)) {
 		return f.errOtherColumns(found, wanted)
 	}
 	return err
@@ -157,15 +182,16 @@ func (f *bucketFolder) findStrays(ctx context.Context) error {
 	return err
 }
 
-func (f *bucketFolder) writePart(ctx context.Context, e Export, complete func(*drain) error) (uint64, error) {
-	f.published = 0
-	if err := f.adopt(ctx, e); err != nil {
-		return 0, err
+func (f *bucketFolder) openPart(ctx context.Context, e Export) (openPart, error) {
+	if f.open == 0 { // Otherwise the run goes on from its own record, or has been overtaken.
+		if err := f.adopt(ctx, e); err != nil {
+			return openPart{}, err
+		}
 	}
 	d := &bucketDrain{drain: drain{Export: e, path: f.Path, state: e.newState()}, ctx: ctx, folder: f}
-	if d.to = d; f.isUnfinished() {
-		if err := d.resume(*f.record.Unfinished); err != nil {
-			return 0, err
+	if d.to = d; f.hasUnfinished() {
+		if err := d.resume(*f.record.drains()[f.open]); err != nil {
+			return openPart{}, err
 		}
 	}
 	err := f.publish(ctx)
@@ -173,26 +199,30 @@ func (f *bucketFolder) writePart(ctx context.Context, e Export, complete func(*d
 		err = f.findStrays(ctx)
 	}
 	if err != nil {
-		return f.published, d.stop(err)
+		return openPart{}, d.stop(err)
 	}
-	err = complete(&d.drain)
-	if d.part != nil {
-		d.part.Discard()
-	}
-	if err != nil && !d.hasSaved { // A drain that is refused has not begun, though it has moved another's part.
-		return 0, err
-	}
-	return f.published, err
+	f.open++
+	return openPart{&d.drain, func(ending error) (rows uint64, _ error) {
+		if f.open--; d.part != nil {
+			d.part.Discard()
+		}
+		if rows, f.published = f.published, 0; ending != nil && !d.hasSaved { // A drain that is refused has not begun, though it has moved another's part.
+			rows = 0
+		}
+		return rows, ending
+	}}, nil
 }
 
 func (f *bucketFolder) salvagePart(ctx context.Context, e Export) (uint64, error) {
-	return f.writePart(ctx, e, func(d *drain) error {
-		if d.resumed && !d.state.Idle {
-			d.Note("the batches that were on their way when the drain stopped are not in the folder")
-		}
-		_, err := d.to.salvage()
-		return err
-	})
+	p, err := f.openPart(ctx, e)
+	if err != nil {
+		return 0, err
+	}
+	if p.resumed && !p.state.Idle {
+		p.Note("the batches that were on their way when the drain stopped are not in the folder")
+	}
+	_, err = p.to.salvage()
+	return p.end(err)
 }
 
 // bucketDrain is a drain to a folder of a bucket.
@@ -202,6 +232,8 @@ type bucketDrain struct {
 	folder *bucketFolder
 	// part has the rows since the last save, if there are any.
 	part *partUpload
+	// staged has them once they are stored.
+	staged *stagedPart
 	// hasSaved is set before the run's first take.
 	hasSaved bool
 	// failure ends all saving, since the state may then be ahead of the rows.
@@ -246,19 +278,33 @@ func (d *bucketDrain) addRows(batch []byte) error {
 	return d.part.rows.WriteBatch(batch)
 }
 
-func (d *bucketDrain) save() error {
+// endRows frees the memory of the part's upload.
+func (d *bucketDrain) endRows() error {
 	if d.failure == nil && d.part != nil {
 		d.failure = d.stagePart()
 	}
+	return d.failure
+}
+
+func (d *bucketDrain) save() error {
+	if d.endRows() == nil && d.staged != nil {
+		d.staged.Name = newPartName()
+		d.folder.record.Committed, d.staged = d.staged, nil
+	}
+	return d.savePlan(d.state)
+}
+
+func (d *bucketDrain) savePlan(state drainState) error {
 	if d.failure == nil {
-		d.folder.record.Unfinished = new(d.state)
+		state.Rounds = slices.Clone(state.Rounds)
+		d.folder.record.setDrain(state.ID, &state)
 		d.failure = d.folder.write(d.ctx)
 	}
 	d.hasSaved = d.hasSaved || d.failure == nil
 	return d.failure
 }
 
-// stagePart stores the part, and names it for the next record once it has been read back.
+// stagePart stores the part, and reads it back.
 func (d *bucketDrain) stagePart() error {
 	if err := d.part.rows.Close(); err != nil {
 		return err
@@ -266,13 +312,13 @@ func (d *bucketDrain) stagePart() error {
 	if err := d.part.Commit(); err != nil {
 		return err
 	}
-	staged := &stagedPart{Hidden: d.part.hidden, Name: newPartName(), Rows: d.state.Tuples - d.folder.record.Unfinished.Tuples}
+	staged := &stagedPart{Hidden: d.part.hidden, Rows: d.state.Tuples - d.kept.Tuples}
 	stored, err := tabular.SummarizeParquet(d.ctx, d.path+staged.Hidden)
 	if err != nil || stored.Rows != staged.Rows {
 		return cmp.Or(err, fmt.Errorf("%s has %d rows for %d tuples", d.path+staged.Hidden, stored.Rows, staged.Rows))
 	}
 	d.part.Discard()
-	d.part, d.folder.record.Committed = nil, staged
+	d.part, d.staged = nil, staged
 	return nil
 }
 
@@ -287,7 +333,7 @@ func (d *bucketDrain) salvage() (uint64, error) {
 // conclude follows a save of all the rows.
 func (d *bucketDrain) conclude() (uint64, error) {
 	record := &d.folder.record
-	if record.Unfinished = nil; d.state.Take > 0 {
+	if record.setDrain(d.state.ID, nil); d.state.Tuples > 0 {
 		if record.Last == nil {
 			record.Last = map[uint64]*drainState{}
 		}

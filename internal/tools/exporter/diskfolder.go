@@ -3,13 +3,17 @@ package exporter
 // In a folder of this machine, each part is a drain to a file with a hidden name. Its last step is a rename that makes the part visible.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/shardline/shardline/internal/tools/tabular"
@@ -26,47 +30,80 @@ const (
 type diskFolder struct {
 	Folder
 	lock *drainFile
+	// unfinished has the numbers of the hidden parts that earlier runs have left, and that this one has yet to open.
+	unfinished []int
+	// open counts the open parts, and number is that of the last.
+	open, number int
 }
 
 func (f *diskFolder) close() { _ = f.lock.file.Close() } // lockFolder has synced it.
 
-func (f *diskFolder) isUnfinished() bool {
-	return exists(f.Path+hiddenPart) || exists(f.Path+hiddenPart+stateSuffix) || exists(f.Path+hiddenPart+spoolSuffix)
+// hiddenPartName matches the hidden parts and their drains' files. One that is begun while another is open gets a number.
+var hiddenPartName = regexp.MustCompile(`^\.next(?:-([1-9]\d{0,17}))?(?:\.drain|\.drain-tuples)?$`)
+
+// hiddenParts returns their numbers in order. The plain name has 0.
+func hiddenParts(entries []fs.DirEntry) (numbers []int) {
+	for _, entry := range entries {
+		if match := hiddenPartName.FindStringSubmatch(entry.Name()); match != nil {
+			number, _ := strconv.Atoi(cmp.Or(match[1], "0")) // It has matched.
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return slices.Compact(numbers)
 }
 
-func (f *diskFolder) writePart(_ context.Context, e Export, complete func(*drain) error) (rows uint64, err error) {
+func (f *diskFolder) hasUnfinished() bool { return len(f.unfinished) > 0 }
+
+// nextPart returns the path of the oldest unfinished part, or else of a new one.
+func (f *diskFolder) nextPart() string {
+	switch {
+	case f.hasUnfinished():
+		f.number, f.unfinished = f.unfinished[0], f.unfinished[1:]
+	case f.open > 0:
+		f.number++
+	default:
+		f.number = 0
+	}
+	return f.Path + strings.TrimSuffix(fmt.Sprint(hiddenPart, "-", f.number), "-0")
+}
+
+func (f *diskFolder) openPart(_ context.Context, e Export) (openPart, error) {
 	if f.lock.isReplaced() || !exists(f.lock.file.Name()) {
-		return 0, fmt.Errorf("%s was moved or deleted during the drain", f.lock.file.Name())
+		return openPart{}, fmt.Errorf("%s was moved or deleted during the drain", f.lock.file.Name())
 	}
-	if !f.hasWholePart() {
-		d, openErr := e.openDrain(f.Path + hiddenPart)
-		if openErr != nil {
-			return 0, openErr
-		}
-		err = complete(&d.drain)
+	hidden := f.nextPart()
+	if isWholePart(hidden) {
+		return openPart{end: func(ending error) (uint64, error) { return f.publish(hidden, ending) }}, nil
+	}
+	d, err := e.openDrain(hidden)
+	if err != nil {
+		return openPart{}, err
+	}
+	f.open++
+	return openPart{&d.drain, func(ending error) (uint64, error) {
+		f.open--
 		d.close()
-	}
-	return f.publish(err)
+		return f.publish(hidden, ending)
+	}}, nil
 }
 
 func (f *diskFolder) salvagePart(_ context.Context, e Export) (rows uint64, err error) {
-	if !f.hasWholePart() {
-		_, err = e.Salvage(f.Path + hiddenPart)
+	hidden := f.nextPart()
+	if !isWholePart(hidden) {
+		_, err = e.Salvage(hidden)
 	}
-	return f.publish(err)
+	return f.publish(hidden, err)
 }
 
-// hasWholePart reports whether only the last step is left of the hidden part.
-func (f *diskFolder) hasWholePart() bool {
-	return exists(f.Path+hiddenPart) && !exists(f.Path+hiddenPart+stateSuffix)
-}
+// isWholePart reports whether only the last step is left of a hidden part.
+func isWholePart(hidden string) bool { return exists(hidden) && !exists(hidden+stateSuffix) }
 
-// publish makes the hidden part visible if it is whole, or deletes it if it is empty. ending is the error of its drain.
-func (f *diskFolder) publish(ending error) (uint64, error) {
-	if !f.hasWholePart() {
+// publish makes a hidden part visible if it is whole, or deletes it if it is empty. ending is the error of its drain.
+func (f *diskFolder) publish(hidden string, ending error) (uint64, error) {
+	if !isWholePart(hidden) {
 		return 0, ending
 	}
-	hidden := f.Path + hiddenPart
 	part, err := tabular.SummarizeParquet(context.Background(), hidden)
 	if err == nil && part.Rows == 0 {
 		err = os.Remove(hidden)
@@ -104,12 +141,13 @@ func (e Export) adoptFolder(f *diskFolder, lock *drainFile) error {
 			err = errors.Join(err, os.Remove(f.Path+entry.Name()))
 		}
 	}
+	f.unfinished = hiddenParts(entries)
 	wanted := e.Layout.Columns(e.Pattern)
 	found, readErr := io.ReadAll(lock.confirmed())
 	if err = errors.Join(err, readErr); err != nil || string(found) == wanted {
 		return err
 	}
-	if len(found) > 0 && (f.isUnfinished() || slices.ContainsFunc(entries, isPart)) {
+	if len(found) > 0 && (f.hasUnfinished() || slices.ContainsFunc(entries, isPart)) {
 		return f.errOtherColumns(string(found), wanted)
 	}
 	if err := lock.file.Truncate(0); err != nil {

@@ -12,30 +12,18 @@ package exporter
 // Once a take is behind the saved state it is acknowledged, and the cluster frees its
 // copy of the tuples. Most copies so never reach the cluster's disks.
 //
-// A round takes from one bag, with several takes in flight. Each answer starts another, except
-// for a "none" after the round's first. Answers are the same when replayed, and a later run counts
-// "none"s from a later point, so no take that an earlier run made lies beyond the end of the round
-// that replays it. That round's "none"s may all be old, so they do not show that the bag is empty.
-// A resumed drain therefore goes on to a new round for every bag, as a new drain does.
-//
-// A drain to a folder (folder.go) also ends a round at a take's number, which it saves before the round begins.
-//
-// While backups are continuous, takes are saved only once a backup has them (backups.go).
-//
-// A take is put back if its tuples have a priority, or one has text that the file refuses. It counts as a "none", so the round soon ends.
+// The takes come in rounds (rounds.go). While backups are continuous, they are saved only once a backup has them (backups.go).
 
 import (
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/shardline/shardline/internal/client/session"
-	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/tools/tabular"
@@ -59,10 +47,14 @@ type destination interface {
 	newWriter() (func(batch []byte) error, error)
 	// save makes the rows so far durable, and then the state. Only then may their takes be acknowledged.
 	save() error
+	// savePlan saves a state that differs from the last saved one only in what lies ahead of it.
+	savePlan(drainState) error
 	isSaveDue(last time.Time) bool
+	// endRows says that a held drain has all its rows.
+	endRows() error
 	// forgetUnsaved is for a restored cluster, which may answer the unsaved takes differently.
 	forgetUnsaved() error
-	// endRound comes before a round's last save.
+	// endRound comes after a round, unless an earlier run has begun a further one.
 	endRound() error
 	// conclude ends a drain that has all its rows, and salvage one that can get no more.
 	conclude() (tuples uint64, err error)
@@ -84,30 +76,57 @@ type drain struct {
 	// isDue, if set, reports whether a bounded round should end before its bound. One that replays an earlier run's takes cannot.
 	isDue    func() bool
 	isReplay bool
-	// refusal is set once this run has put back a take for its text.
+	// refusal is set once this run has put back a take for its text, or the cluster has refused one for a job.
 	refusal error
+	// ending is the error of fill, and isAdmitted is set unless that has refused to begin.
+	ending     error
+	isAdmitted bool
+	// kept is the state with which takes were last saved. Its Rounds are not its own.
+	kept          drainState
+	savedAt       time.Time
+	acknowledging func() error
+	// backups is the cluster's last answer, and hold is set while takes wait for one.
+	backups admin.Backups
+	hold    *hold
 }
 
 func (d *drain) isParquet() bool { return d.Layout.Format == tabular.Parquet }
 
-func (d *drain) complete(ctx context.Context, cluster string) (_ uint64, err error) {
+func (d *drain) complete(ctx context.Context, cluster string) (uint64, error) {
+	d.fill(ctx, cluster)
+	return d.finish(ctx)
+}
+
+// fill makes the drain's takes. It waits for a backup only if it has to put one back, or a node's disk is full.
+func (d *drain) fill(ctx context.Context, cluster string) {
 	if d.state.Converted {
-		return d.to.conclude()
+		return
 	}
 	if d.resumed {
-		err = d.checkOrigin(ctx, cluster)
-	} else if err = d.checkPriorities(ctx); err == nil {
-		err = d.to.begin(ctx)
+		d.ending = d.checkOrigin(ctx, cluster)
+	} else if d.ending = d.checkPriorities(ctx); d.ending == nil {
+		d.ending = d.to.begin(ctx)
 	}
-	if err == nil {
+	if d.isAdmitted = d.ending == nil || d.resumed && errors.Is(d.ending, errSpaceGone); d.ending == nil {
 		d.state.Cluster, d.state.Space, d.state.Forgets = cluster, d.Space.ID, d.state.Forgets || d.ForgetPriorities
-		if err = d.run(ctx); err == nil {
-			return d.to.conclude()
-		}
-	} else if !d.resumed || !errors.Is(err, errSpaceGone) {
-		return 0, err
+		d.ending = d.run(ctx)
 	}
-	if !errors.Is(err, errSpaceGone) {
+}
+
+// finish follows fill, and completes the output once a backup has its takes.
+func (d *drain) finish(ctx context.Context) (uint64, error) {
+	err := d.ending
+	if err == nil && d.hold != nil {
+		if err = d.awaitBackup(ctx); err == nil {
+			err = cmp.Or(d.save(ctx), d.awaitAcknowledgements())
+		}
+	}
+	switch {
+	case err == nil:
+		return d.to.conclude()
+	case !d.isAdmitted:
+		return 0, err
+	case !errors.Is(err, errSpaceGone):
 		return 0, d.to.stop(err)
 	}
 	count, err := d.to.salvage()
@@ -117,8 +136,13 @@ func (d *drain) complete(ctx context.Context, cluster string) (_ uint64, err err
 	return count, err
 }
 
+func (d *drain) hasLeftovers() bool { return d.state.Returned || d.refusal != nil }
+
 // withLeftovers adds to the outcome of a drain that has ended why it has left matches in the space, if it has.
 func (d *drain) withLeftovers(err error) error {
+	if errors.Is(d.refusal, errUntakable) && err == nil && d.state.Tuples == 0 && !d.state.Returned && !d.hasBegun {
+		return d.refusal // It has removed nothing.
+	}
 	if d.state.Returned {
 		err = Flawed{errors.Join(err, fmt.Errorf("%s has %d tuples, and the drain left the rest in the space: %w", d.path, d.state.Tuples, errPriorities))}
 	}
@@ -128,143 +152,54 @@ func (d *drain) withLeftovers(err error) error {
 	return err
 }
 
-// run makes a round for each bag. Its first save precedes any take, and also any acknowledgement,
-// since the last run may have died before its state was durable.
-func (d *drain) run(ctx context.Context) error {
-	if _, err := d.askBackups(ctx); err != nil {
+// save saves all takes so far, which must need no further backup, and starts to acknowledge them.
+func (d *drain) save(ctx context.Context) error {
+	unacknowledged := d.awaitAcknowledgements()
+	if d.state.Take > d.kept.Take && d.state.Acknowledged == d.kept.Take {
+		d.state.Rounds = d.state.roundsFrom(d.kept.Take)
+	}
+	if err := errors.Join(unacknowledged, d.to.save()); err != nil {
 		return err
 	}
-	if d.state.Waits {
-		d.roundTakes *= longerRounds
-	}
-	bags := d.bags()
-	if d.resumed {
-		bags = append([][]byte{d.state.Bag}, bags...)
-	}
-	d.state.Returned = false // the new rounds show whether priorities are still there
-	var write func(batch []byte) error
-	for d.isReplay = d.resumed; len(bags) > 0; d.isReplay = false {
-		if d.state.startRound(bags[0]); !d.isReplay && d.roundTakes > 0 {
-			d.state.End = d.state.Take + d.roundTakes
-		}
-		bags = bags[1:]
-		err := d.to.save()
-		if err == nil && write == nil {
-			write, err = d.to.newWriter()
-		}
-		if err == nil {
-			err = d.round(ctx, write)
-		}
-		if err == nil && len(bags) == 0 && d.widened && !d.state.Returned && d.refusal == nil {
-			if bags, err = d.otherBagsWithMatches(ctx); len(bags) > 0 && d.roundTakes > 0 && d.state.Take >= d.roundTakes {
-				bags, d.isCut = nil, true
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
+	d.kept, d.savedAt, d.hold = d.state, time.Now(), nil
+	d.acknowledging = d.startAcknowledging(ctx)
 	return nil
 }
 
-// otherBagsWithMatches looks at all bags but the last round's. If none has a match,
-// no bag had one when that round ended.
-func (d *drain) otherBagsWithMatches(ctx context.Context) (bags [][]byte, err error) {
-	if _, err := d.FindBags(ctx); err != nil {
-		return nil, err
+// saveOrHold saves all takes so far, unless they need a backup.
+func (d *drain) saveOrHold(ctx context.Context) error {
+	if err := d.holdIfContinuous(ctx); err != nil || d.hold != nil {
+		return err
 	}
-	for _, bag := range d.Bags {
-		if slices.Equal(bag, d.state.Bag) {
-			continue
-		}
-		reply, err := d.Space.Call(ctx, wire.Request{Op: wire.OpRdp, Pattern: bag})
-		if err != nil {
-			return nil, err
-		}
-		if len(reply.Tuples) > 0 {
-			bags = append(bags, bag)
-		}
-	}
-	return bags, nil
+	return d.save(ctx)
 }
 
-// round takes from the state's bag until it is empty, and leaves every take saved and acknowledged.
-func (d *drain) round(ctx context.Context, write func(batch []byte) error) error {
-	var takes []session.Awaited
-	startTake := func() {
-		if take := d.state.Take + uint64(len(takes)); d.state.End == 0 || take < d.state.End {
-			takes = append(takes, d.Space.Start(ctx, d.request(wire.OpInp, take)))
-		} else {
-			d.isCut = true
-		}
+func (d *drain) saveOnceCovered(ctx context.Context) error {
+	err := d.holdIfContinuous(ctx)
+	if err == nil {
+		err = d.awaitBackup(ctx)
 	}
-	for range session.PagesInFlight {
-		startTake()
+	if err != nil {
+		return err
 	}
-	saved, acknowledged := time.Now(), d.startAcknowledging(ctx)
-	save := func() error {
-		if err := d.awaitBackup(ctx); err != nil {
-			return err
-		}
-		if err := errors.Join(acknowledged(), d.to.save()); err != nil {
-			return err
-		}
-		saved, acknowledged = time.Now(), d.startAcknowledging(ctx)
-		return nil
+	return d.save(ctx)
+}
+
+// saveOrPlan saves the list of rounds, and with it the takes unless the drain is held.
+func (d *drain) saveOrPlan(ctx context.Context) error {
+	if d.hold == nil {
+		return d.save(ctx)
 	}
-	for nones := 0; len(takes) > 0; {
-		reply, err := takes[0]()
-		if refusal, _ := errors.AsType[*errcode.Error](err); refusal != nil && refusal.Code == errcode.DiskFull {
-			// The last of a disk may have room only for a drain's first take that is not acknowledged.
-			if err = save(); err == nil {
-				err = acknowledged()
-			}
-			if err == nil {
-				reply, err = d.Space.Call(ctx, d.request(wire.OpInp, d.state.Take))
-			}
-		}
-		if err != nil {
-			return err
-		}
-		if refusal := d.Layout.CheckText(reply.Tuples); refusal != nil || d.mustReturn(&reply) {
-			d.refusal = cmp.Or(d.refusal, refusal)
-			if err := d.putBack(ctx, &reply, save); err != nil {
-				return err
-			}
-			reply = wire.Reply{}
-		}
-		if err := d.takeValues(ctx, reply.Tuples); err != nil {
-			return err
-		}
-		takes = takes[1:]
-		if reply.Count == 0 {
-			nones++
-		}
-		d.state.Take++
-		if d.isDue != nil && !d.isReplay && d.isDue() {
-			d.state.End = d.state.Take + uint64(len(takes))
-		}
-		if reply.Count > 0 || nones == 1 {
-			startTake()
-		}
-		if err := write(reply.Tuples); err != nil {
-			return err
-		}
-		d.state.Tuples += reply.Count
-		d.Progress(reply.Count, reply.Priority)
-		if len(takes) == 0 {
-			if err := d.to.endRound(); err != nil {
-				return err
-			}
-			d.state.Idle = true
-		}
-		if len(takes) == 0 || !d.state.Waits && d.to.isSaveDue(saved) {
-			if err := save(); err != nil {
-				return err
-			}
-		}
+	plan := d.kept
+	plan.Rounds, plan.Idle, plan.Waits = d.state.Rounds, false, true
+	return d.to.savePlan(plan)
+}
+
+func (d *drain) awaitAcknowledgements() (err error) {
+	if d.acknowledging != nil {
+		err, d.acknowledging = d.acknowledging(), nil
 	}
-	return acknowledged()
+	return err
 }
 
 func (d *drain) request(op wire.Op, take uint64) wire.Request {
@@ -279,6 +214,7 @@ func (d *drain) startAcknowledging(ctx context.Context) func() error {
 	end := d.state.Take
 	for take := d.state.Acknowledged; take < end; take++ {
 		request := d.request(wire.OpAcknowledge, take)
+		request.Pattern = d.state.bagOf(take)
 		group.Go(func() error {
 			_, err := d.Space.Call(ctx, request)
 			return err

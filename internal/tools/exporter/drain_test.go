@@ -116,6 +116,29 @@ func TestADrainThatMeetsAMemberLeavesItAndCanGoOn(t *testing.T) {
 	require.Equal(t, []string{"r,1"}, strings.Fields(contents(t, b.path)[0]))
 }
 
+func TestADrainThatMeetsAMemberCompletesItsPart(t *testing.T) {
+	b := newBench(t)
+	for range 2 { // Each fills a take.
+		b.out("r", strings.Repeat("C", limits.BatchBytes*2/3))
+	}
+	_, err := b.space.Call(t.Context(), wire.Request{Op: wire.OpOut, Tuples: wire.Schedule{}.AppendGroup(nil, b.encode("last"), b.encode("r", "member"))})
+	require.NoError(t, err)
+	folder, e := Folder{Path: t.TempDir() + "/"}, b.export("r", tuple.String)
+	e.Layout.Format = tabular.Parquet
+	count, err := e.DrainToFolder(t.Context(), folder, "cluster")
+	require.ErrorAs(t, err, &Flawed{})
+	require.ErrorContains(t, err, "member of a group")
+	require.False(t, folder.HasUnfinishedDrain(t.Context()))
+	left, err := e.countMatches(t.Context())
+	require.NoError(t, err)
+	require.Positive(t, count)
+	require.EqualValues(t, 3, count+left)
+
+	_, err = e.DrainToFolder(t.Context(), folder, "restored")
+	require.ErrorIs(t, err, errUntakable, "the refused takes do not make the cluster look older")
+	require.NotErrorAs(t, err, &Flawed{})
+}
+
 func TestADrainPutsBackAPriorityThatArrivesMeanwhile(t *testing.T) {
 	b := newBench(t)
 	b.out("r", 1, -7.5)

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -22,6 +23,9 @@ import (
 )
 
 const stateSuffix = ".drain"
+
+// roundsMark starts a state's Layout, so that a release which would replay only one of its rounds refuses it.
+const roundsMark = "7:"
 
 type drainState struct {
 	ID      string `json:"id"`
@@ -38,6 +42,14 @@ type drainState struct {
 	TakeTuples uint32 `json:"take_tuples,omitempty"`
 	// End is the first take that the round must not make, or 0.
 	End uint64 `json:"end,omitempty"`
+	// Rounds has those of the takes that were saved last, and all that have been begun since. Releases before 0.7 wrote none.
+	Rounds []round `json:"rounds,omitempty"`
+	// Refused are the takes that the cluster has refused for a job, and so has no record of.
+	Refused []uint64 `json:"refused,omitempty"`
+	// Before are takes of earlier parts that the latest backup may have as not acknowledged.
+	Before []savedTakes `json:"before,omitempty"`
+	// Origins are the clusters from which Cluster was restored.
+	Origins []string `json:"origins,omitempty"`
 	// Returning is set if the present take may have been put back, and Forgets once a run may have written tuples that had a priority.
 	// Later runs keep to both, whatever their options.
 	Returning bool `json:"returning,omitempty"`
@@ -63,7 +75,7 @@ type drainState struct {
 }
 
 func (e Export) newState() drainState {
-	return drainState{ID: rand.Text(), Pattern: notation.Text(e.Pattern.Encoded), Layout: fmt.Sprintf("%+v", e.Layout), Bag: e.Pattern.Encoded}
+	return drainState{ID: rand.Text(), Pattern: notation.Text(e.Pattern.Encoded), Layout: fmt.Sprintf("%s%+v", roundsMark, e.Layout), Bag: e.Pattern.Encoded}
 }
 
 // resume goes on from a saved state, if that is of the same command.
@@ -72,7 +84,8 @@ func (d *drain) resume(saved drainState) error {
 	if d.state, d.resumed = saved, true; saved.Bag == nil { // Release 0.1 took only the pattern's own matches, and saved no bag.
 		d.state.Bag = wanted.Bag
 	}
-	if saved.Pattern != wanted.Pattern || saved.Layout != wanted.Layout {
+	d.state.Layout, d.kept = wanted.Layout, saved
+	if saved.Pattern != wanted.Pattern || roundsMark+strings.TrimPrefix(saved.Layout, roundsMark) != wanted.Layout {
 		return fmt.Errorf("%s holds an unfinished drain of %s; finish it with the same pattern and options", d.path, saved.Pattern)
 	}
 	return nil
@@ -239,7 +252,18 @@ func (d *fileDrain) save() (err error) {
 		return err
 	}
 	d.state.Bytes = d.file.length
-	state, err := json.Marshal(d.state)
+	return d.store(d.state)
+}
+
+func (d *fileDrain) savePlan(plan drainState) error {
+	if err := d.file.sync(); err != nil {
+		return err
+	}
+	return d.store(plan)
+}
+
+func (d *fileDrain) store(s drainState) error {
+	state, err := json.Marshal(s)
 	if err == nil {
 		err = writeState(d.path+stateSuffix, state)
 	}
@@ -267,16 +291,21 @@ func (d *drain) checkOrigin(ctx context.Context, cluster string) error {
 	case sameCluster && sameSpace:
 		return nil
 	case sameCluster:
-		origin := d.Space
-		origin.ID = d.state.Space
-		if _, err := origin.Call(ctx, wire.Request{Op: wire.OpRdp, Pattern: d.state.Bag}); err != nil {
-			return err
-		}
-		return fmt.Errorf("%s holds an unfinished drain of another space; finish it there", d.path)
+		return d.checkOtherSpace(ctx)
 	case sameSpace:
 		if continues, err := d.continuesInRestored(ctx); err != nil {
 			return err
 		} else if continues {
+			return d.to.forgetUnsaved()
+		}
+	default:
+		isUnsaved := d.state.hasOnlyHeldTakes()
+		if err := d.askBackups(ctx); err != nil {
+			return err
+		}
+		if lastSpace, isOrigin := d.backups.LastSpaces[d.state.Cluster]; isOrigin && d.state.Space <= lastSpace {
+			return d.checkOtherSpace(ctx)
+		} else if isOrigin && isUnsaved { // Its space was made or emptied after the instant, so none of its takes has happened.
 			return d.to.forgetUnsaved()
 		}
 	}
@@ -284,15 +313,28 @@ func (d *drain) checkOrigin(ctx context.Context, cluster string) error {
 		"finish it in the cluster that it began in, or, if that is gone, add --salvage", d.path)
 }
 
+// checkOtherSpace always fails, and with errSpaceGone if the drain's own space no longer exists.
+func (d *drain) checkOtherSpace(ctx context.Context) error {
+	origin := d.Space
+	origin.ID = d.state.Space
+	if _, err := origin.Call(ctx, wire.Request{Op: wire.OpRdp, Pattern: d.state.Bag}); err != nil {
+		return err
+	}
+	return fmt.Errorf("%s holds an unfinished drain of another space; finish it there", d.path)
+}
+
 // knowsSavedTakes reports whether the cluster, which may be a restored one, has made every take that is
 // in the file. The last few stand for all, since a take starts only once the one that many before it has ended.
 // With none saved, any of the first few shows that this is the drain's cluster.
 func (d *drain) knowsSavedTakes(ctx context.Context) (bool, error) {
-	saved, known := d.state.Take, uint64(0)
-	first := saved - min(saved, session.PagesInFlight)
-	end := cmp.Or(saved, session.PagesInFlight)
-	bags := d.recentBags()
-	for take := first; take < end; take++ {
+	var takes []uint64
+	for take := cmp.Or(d.state.Take, session.PagesInFlight); take > 0 && len(takes) < session.PagesInFlight; take-- {
+		if !slices.Contains(d.state.Refused, take-1) {
+			takes = append(takes, take-1)
+		}
+	}
+	known, bags := 0, d.recentBags()
+	for _, take := range takes {
 		switch knows, err := d.knowsTake(ctx, take, bags); {
 		case err != nil:
 			return false, err
@@ -300,7 +342,7 @@ func (d *drain) knowsSavedTakes(ctx context.Context) (bool, error) {
 			known++
 		}
 	}
-	return known >= max(saved-first, 1), nil
+	return known > 0 && (known == len(takes) || d.state.Take == 0), nil
 }
 
 // knowsTake repeats a take with each pattern that it may have had, since the pattern decides which shard is asked.

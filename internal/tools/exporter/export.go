@@ -5,7 +5,6 @@ package exporter
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -108,8 +107,8 @@ func mayScanAgain(err error, tries int) bool {
 
 // WriteFile is Write to a file that appears only once it is whole. If its scan is lost, it starts again.
 func (e Export) WriteFile(ctx context.Context, path string) (count uint64, err error) {
-	if HasUnfinishedDrain(path) {
-		return 0, fmt.Errorf("%s holds an unfinished drain; finish it by running that command again", path)
+	if err := checkReplaceable(ctx, path); err != nil {
+		return 0, err
 	}
 	for tries := 1; ; tries++ {
 		var canRepeat bool

@@ -23,6 +23,8 @@ func (d *fileDrain) isSaveDue(last time.Time) bool { return time.Since(last) > s
 
 func (d *fileDrain) endRound() error { return d.file.cutRest(nil) }
 
+func (d *fileDrain) endRows() error { return nil }
+
 // forgetUnsaved leaves the end of a text file to be set aside, since another program may have written it.
 func (d *fileDrain) forgetUnsaved() error {
 	if !d.isParquet() {
@@ -39,6 +41,9 @@ func (e Export) Drain(ctx context.Context, path, cluster string) (uint64, error)
 		return 0, err
 	}
 	defer d.close()
+	if err := d.checkLastDrain(ctx, cluster); err != nil {
+		return 0, err
+	}
 	return d.complete(ctx, cluster)
 }
 
@@ -92,8 +97,8 @@ func (d *fileDrain) conclude() (uint64, error) {
 	if err == nil && d.isParquet() {
 		err = d.replaceSpool()
 	}
-	if err == nil && d.isPart() {
-		err = d.keepAsLastPart()
+	if err == nil {
+		err = d.keepAsLast()
 	}
 	if err == nil {
 		err = errors.Join(os.Remove(d.path+stateSuffix), syncFolder(d.path))

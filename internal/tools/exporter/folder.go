@@ -2,7 +2,7 @@ package exporter
 
 // A drain to a folder is a series of drains to Parquet files, the parts. Each is written under a hidden name, and
 // gets its own when it is whole. So a reader sees only whole files, each of them once, and may move them away.
-// A later run completes the hidden part before it begins another.
+// A later run completes the hidden parts before it begins another. There are several while they wait for a backup (parts.go).
 
 import (
 	"context"
@@ -10,10 +10,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"strings"
 	"time"
 
-	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/sys/pace"
 	"github.com/shardline/shardline/internal/tools/storage"
 )
@@ -37,19 +38,28 @@ type Folder struct {
 	// Follow keeps the drain going until its context ends. It then begins a part after Every at the latest, if there is a match.
 	Follow bool
 	Every  time.Duration
+	// IsPatient has a follower outlast all the cluster's troubles.
+	IsPatient bool
 }
 
 // partFolder is a folder that a drain has opened. It is on this machine (diskfolder.go), or in a bucket (bucketdrain.go).
 type partFolder interface {
-	// isUnfinished reports whether a part has been begun, and is not visible yet.
-	isUnfinished() bool
+	// hasUnfinished reports whether a part has been begun, and is neither open nor visible.
+	hasUnfinished() bool
 	// lastPart returns the final state of the last part from a space, or nil, and the file that keeps it.
 	lastPart(space uint64) (last *drainState, path string, err error)
-	// writePart has complete run the drain of the unfinished part, or else of a new one, and makes the part visible.
-	writePart(ctx context.Context, e Export, complete func(*drain) error) (rows uint64, err error)
-	// salvagePart ends the unfinished part with no cluster.
+	// openPart opens the oldest unfinished part, or else a new one.
+	openPart(ctx context.Context, e Export) (openPart, error)
+	// salvagePart ends the oldest unfinished part with no cluster.
 	salvagePart(ctx context.Context, e Export) (rows uint64, err error)
 	close()
+}
+
+// openPart has no drain if it only lacks its name.
+type openPart struct {
+	*drain
+	// end is given the error of the drain, and makes the part visible if it is whole.
+	end func(error) (rows uint64, err error)
 }
 
 // openFolder refuses a folder whose parts have other columns.
@@ -67,9 +77,10 @@ func (e Export) openFolder(ctx context.Context, f Folder) (_ partFolder, err err
 func (f Folder) HasUnfinishedDrain(ctx context.Context) bool {
 	if storage.InBucket(f.Path) {
 		parts := &bucketFolder{Folder: f}
-		return parts.read(ctx) == nil && parts.isUnfinished()
+		return parts.read(ctx) == nil && parts.hasUnfinished()
 	}
-	return f.Path != "" && (&diskFolder{Folder: f}).isUnfinished()
+	entries, _ := os.ReadDir(f.Path) // There may be no folder.
+	return len(hiddenParts(entries)) > 0
 }
 
 // newPartName sorts by time, and is also unique among the parts of other folders.
@@ -85,114 +96,39 @@ func (f Folder) errOtherColumns(found, wanted string) error {
 
 // DrainToFolder moves the waiting matches to new Parquet files in a folder, and counts them.
 func (e Export) DrainToFolder(ctx context.Context, f Folder, cluster string) (total uint64, err error) {
+	for noted := ""; ; {
+		rows, err := e.drainToFolder(ctx, f, cluster)
+		total += rows
+		// A patient follower's requests have no deadline, so an unknown outcome is that of a take which was acknowledged, and stays so.
+		if !f.IsPatient || !errcode.IsTrouble(err) || errcode.Is(err, errcode.OutcomeUnknown) || !pace.Sleep(ctx, lookEvery) || ctx.Err() != nil {
+			if _, flawed := errors.AsType[Flawed](err); err != nil && total > 0 && !flawed {
+				err = Unfinished{err}
+			}
+			return total, err
+		}
+		if err.Error() != noted {
+			noted = err.Error()
+			e.Note("the drain waits for the cluster: " + noted)
+		}
+	}
+}
+
+func (e Export) drainToFolder(ctx context.Context, f Folder, cluster string) (uint64, error) {
 	parts, err := e.openFolder(ctx, f)
 	if err != nil {
 		return 0, err
 	}
 	defer parts.close()
 	if err := e.checkLastPart(ctx, parts, cluster); err != nil {
-		if parts.isUnfinished() {
+		if parts.hasUnfinished() {
 			err = fmt.Errorf("%w\nthe folder also has an unfinished drain; if its cluster is gone for good, add --salvage", err)
 		}
 		return 0, err
 	}
-	total, err = e.drainParts(ctx, f, parts, cluster)
-	if _, flawed := errors.AsType[Flawed](err); err != nil && total > 0 && !flawed {
-		err = Unfinished{err}
-	}
-	return total, err
+	return e.drainParts(ctx, f, parts, cluster)
 }
 
-func (e Export) drainParts(ctx context.Context, f Folder, parts partFolder, cluster string) (total uint64, err error) {
-	draining := ctx
-	if f.Follow {
-		var cancel context.CancelFunc
-		e.headway = &headway{}
-		draining, cancel = e.headway.outlive(ctx, lastPartWait)
-		defer cancel()
-	}
-	for due := (time.Time{}); ; {
-		if !parts.isUnfinished() {
-			if hasMore, err := e.awaitMatches(ctx, f, due); err != nil || !hasMore {
-				return total, err
-			}
-		}
-		due = time.Now()
-		last, err := e.drainPart(draining, f, parts, cluster, func() bool { return ctx.Err() != nil || time.Since(due) > f.Every })
-		if total += last.rows; err != nil || last.foundEnd && !f.Follow {
-			return total, err
-		}
-		if e.hasBegun = true; last.foundEnd || last.bytes < worthwhileBytes && e.Values.Path == "" {
-			due = due.Add(f.Every)
-		}
-	}
-}
-
-// awaitMatches reports whether another part should be written. A follower waits for that until ctx ends.
-func (e *Export) awaitMatches(ctx context.Context, f Folder, due time.Time) (bool, error) {
-	for {
-		waiting, err := e.countMatches(ctx)
-		switch {
-		case f.Follow && ctx.Err() != nil:
-			return false, nil
-		case err != nil || !f.Follow || waiting >= worthwhileTuples || waiting > 0 && time.Now().After(due):
-			return waiting > 0, err
-		}
-		pace.Sleep(ctx, min(lookEvery, f.Every))
-	}
-}
-
-// countMatches also finds the bags that have appeared since it last ran. Unlike a named take, it leaves no record.
-func (e *Export) countMatches(ctx context.Context) (waiting uint64, err error) {
-	if e.widened {
-		strays, err := e.FindBags(ctx)
-		if err != nil {
-			return 0, err
-		}
-		for _, stray := range strays {
-			e.NoteStray(stray)
-		}
-	}
-	for _, bag := range e.bags() {
-		reply, err := e.Space.Call(ctx, wire.Request{Op: wire.OpCount, Pattern: bag})
-		if err != nil {
-			return 0, err
-		}
-		waiting += reply.Count
-	}
-	return waiting, nil
-}
-
-type part struct {
-	rows  uint64
-	bytes int64
-	// foundEnd is set if the part has left no match.
-	foundEnd bool
-}
-
-// drainPart completes the hidden part, or else writes a new one. A follower that moves values ends it once it is due.
-func (e Export) drainPart(ctx context.Context, f Folder, parts partFolder, cluster string, isDue func() bool) (p part, err error) {
-	e.widened = e.widened && !f.Follow // a follower looks for further bags between its parts
-	p.rows, err = parts.writePart(ctx, e, func(d *drain) error {
-		// A bucket has no lock, so another cluster's drain may have written a part meanwhile.
-		if err := e.checkLastPart(ctx, parts, cluster); err != nil {
-			return err
-		}
-		// A part takes no more once it is converted, or if its space has been emptied since.
-		d.roundTakes, d.isCut = partTakes, d.state.Converted || d.resumed && d.state.Space != e.Space.ID
-		if f.Follow && e.Values.Path != "" {
-			if d.isDue = isDue; !d.resumed {
-				d.state.TakeTuples = valueTakeTuples
-			}
-		}
-		_, err := d.complete(ctx, cluster)
-		p.bytes, p.foundEnd = d.state.Bytes, !d.isCut
-		return err
-	})
-	return p, err
-}
-
-// SalvageFolder is Salvage for the hidden part.
+// SalvageFolder is Salvage for the hidden parts.
 func (e Export) SalvageFolder(ctx context.Context, f Folder) (uint64, error) {
 	errNone := fmt.Errorf("%s has no unfinished drain", f.Path)
 	if !storage.InBucket(f.Path) && !f.HasUnfinishedDrain(ctx) { // Opening it would make it.
@@ -203,8 +139,14 @@ func (e Export) SalvageFolder(ctx context.Context, f Folder) (uint64, error) {
 		return 0, err
 	}
 	defer parts.close()
-	if !parts.isUnfinished() {
+	if !parts.hasUnfinished() {
 		return 0, errNone
 	}
-	return parts.salvagePart(ctx, e)
+	var total uint64
+	for err == nil && parts.hasUnfinished() {
+		var rows uint64
+		rows, err = parts.salvagePart(ctx, e)
+		total += rows
+	}
+	return total, err
 }

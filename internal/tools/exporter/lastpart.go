@@ -1,5 +1,8 @@
 package exporter
 
+// A drain that has ended leaves its final state behind, for each space that it has had rows from. By that, a later
+// one refuses a cluster that would give those rows again, and an export refuses to replace them.
+
 import (
 	"context"
 	"encoding/json"
@@ -8,39 +11,64 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/shardline/shardline/internal/tools/storage"
+	"github.com/shardline/shardline/internal/tools/tabular"
 )
 
 // lastPartPrefix and a space's ID name the file that has the final state of the last part from that space.
 const lastPartPrefix = ".last-"
 
 func lastPartPath(folder string, space uint64) string {
-	return fmt.Sprint(folder, lastPartPrefix, space)
+	return filepath.Join(folder, fmt.Sprint(lastPartPrefix, space))
 }
 
-func (d *fileDrain) isPart() bool { return filepath.Base(d.path) == hiddenPart }
+// lastDrainsPath names the file that has a text file's final states, by space.
+func lastDrainsPath(path string) string {
+	return filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+".drained")
+}
 
-func (d *fileDrain) keepAsLastPart() error {
-	if d.state.Take == 0 && !d.state.Salvaged {
+func (d *fileDrain) isPart() bool { return hiddenPartName.MatchString(filepath.Base(d.path)) }
+
+// keepAsLast needs no file for a Parquet file, which cannot be added to, and has its drain's ID.
+func (d *fileDrain) keepAsLast() error {
+	switch {
+	case d.state.Tuples == 0:
+		return nil
+	case d.isPart():
+		return writeState(lastPartPath(filepath.Dir(d.path), d.state.Space), d.saved)
+	case d.isParquet():
 		return nil
 	}
-	return writeState(lastPartPath(strings.TrimSuffix(d.path, hiddenPart), d.state.Space), d.saved)
+	last := map[uint64]*drainState{}
+	if err := readState(lastDrainsPath(d.path), &last); err != nil {
+		return err
+	}
+	last[d.state.Space] = &d.state
+	text, _ := json.Marshal(last) // It is plain data.
+	return writeState(lastDrainsPath(d.path), text)
+}
+
+// readState leaves state as it is if there is no such file.
+func readState(path string, state any) error {
+	saved, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(saved, state); err != nil {
+		return fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	return nil
 }
 
 func (f *diskFolder) lastPart(space uint64) (last *drainState, path string, err error) {
 	path = lastPartPath(f.Path, space)
-	saved, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, path, nil
-	} else if err != nil {
-		return nil, path, err
-	}
-	if err := json.Unmarshal(saved, &last); err != nil {
-		return nil, path, fmt.Errorf("%s is damaged: %w", path, err)
-	}
-	return last, path, nil
+	err = readState(path, &last)
+	return last, path, err
 }
 
 // checkLastPart refuses a cluster that has not made the takes of the folder's last part, and so may still have its tuples.
@@ -54,4 +82,66 @@ func (e Export) checkLastPart(ctx context.Context, parts partFolder, cluster str
 	}
 	return fmt.Errorf("the rows in %s/ are from another cluster, or this one comes from an older backup, and would give some of them again; "+
 		"name another folder, or remove %s to mix the rows of both", storage.Dir(path), path)
+}
+
+// checkLastDrain does the same for a text file. That may also collect the rows of clusters which have no origin in common.
+func (d *fileDrain) checkLastDrain(ctx context.Context, cluster string) error {
+	path, all := lastDrainsPath(d.path), map[uint64]*drainState{}
+	if d.isParquet() || !exists(path) {
+		return nil
+	}
+	if d.file.length == 0 && !d.resumed { // The rows are no longer here.
+		return os.Remove(path)
+	}
+	err := readState(path, &all)
+	last := all[d.Space.ID]
+	if err != nil || last == nil || last.Cluster == cluster {
+		return err
+	}
+	earlier := &drain{Export: d.Export, state: *last}
+	if err := earlier.askBackups(ctx); err != nil {
+		return err
+	}
+	isShared := func(name string) bool { return name == cluster || slices.Contains(earlier.backups.Origins, name) }
+	if !isShared(last.Cluster) && !slices.ContainsFunc(last.Origins, isShared) {
+		return nil
+	}
+	if known, err := earlier.continuesInRestored(ctx); known || err != nil {
+		return err
+	}
+	return fmt.Errorf("this cluster comes from a backup that is older than the rows in %s, and would give some of them again; "+
+		"name another file, or remove %s to mix the rows of both", d.path, path)
+}
+
+// checkReplaceable refuses a file that may be the only copy of a drain's rows.
+func checkReplaceable(ctx context.Context, path string) error {
+	if HasUnfinishedDrain(path) {
+		return fmt.Errorf("%s holds an unfinished drain; finish it by running that command again", path)
+	}
+	isDrained := false
+	if !storage.InBucket(path) {
+		last := lastDrainsPath(drainPath(path))
+		info, err := os.Stat(path)
+		if errors.Is(err, fs.ErrNotExist) || err == nil && info.Mode().IsRegular() && info.Size() == 0 {
+			_ = os.Remove(last) // It is about rows that are no longer here, and there is seldom one.
+			return nil
+		} else if err != nil || !info.Mode().IsRegular() || openedAs(path) != nil {
+			return err
+		}
+		isDrained = exists(last)
+	} else if !strings.HasSuffix(path, ".parquet") {
+		return nil
+	}
+	if !isDrained {
+		summary, err := tabular.SummarizeParquet(ctx, path)
+		if errors.Is(err, storage.ErrUnavailable) {
+			return err
+		}
+		isDrained = err == nil && summary.DrainID != "" && summary.Rows > 0
+	}
+	if isDrained {
+		return fmt.Errorf("%s has rows that a drain has removed from the cluster, and may be their only copy; "+
+			"name another file, or remove this one first", path)
+	}
+	return nil
 }

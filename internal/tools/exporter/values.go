@@ -38,6 +38,9 @@ type ValueFolder struct {
 
 // GetValue writes a value to a file that appears only once it is whole.
 func GetValue(ctx context.Context, client values.Client, ref valueref.Ref, path string) error {
+	if err := checkReplaceable(ctx, path); err != nil {
+		return err
+	}
 	return replaceFile(ctx, path, func(w io.Writer) error { return client.Get(ctx, ref, w) })
 }
 
