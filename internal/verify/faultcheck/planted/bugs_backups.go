@@ -15,12 +15,12 @@ var backupBugs = []Bug{
 	},
 	{
 		Name:  "pruning-removes-needed-layers",
-		edits: []edit{{backupTool + "/history.go", "h.clear(ctx, folder, needed[folder])", `h.clear(ctx, folder, needed[""])`}},
+		edits: []edit{{backupTool + "/prune.go", "h.clear(ctx, folder, needed[folder])", `h.clear(ctx, folder, needed[""])`}},
 		test:  goTest{"./" + backupTool, "TestALongHistorySendsLittleAndStaysSmall", "the backup is damaged"},
 	},
 	{
 		Name:  "drain-waits-for-no-backup",
-		edits: []edit{{"internal/tools/exporter/backups.go", "backups.Stored <= begun", "backups.Stored > begun"}},
+		edits: []edit{{"internal/tools/exporter/backups.go", "d.backups.Stored > d.hold.after", "d.backups.Stored <= d.hold.after"}},
 		test:  goTest{"./internal/tools/cli", "TestADrainWaitsForBackupsUntilTheyAreStopped", "the condition never held"},
 	},
 }
