@@ -256,7 +256,7 @@ func everyRowOnceAfterARestore(t *testing.T, store *s3test.Server) {
 			select {
 			case <-arrived:
 				held.signal(syscall.SIGKILL)
-				<-ended
+				require.Error(t, <-ended)
 			case err := <-ended:
 				require.NoError(t, err)
 				isReached = false

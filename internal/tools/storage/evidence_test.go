@@ -56,7 +56,7 @@ func aMovedObjectAppearsOnce(b bench) {
 		read := func() {
 			if strings.Contains(fmt.Sprint(b.List(b.T, folder)), "part") {
 				copies.Add(1)
-				b.Server.Remove(b.T, folder+"/part")
+				b.Remove(b.T, folder+"/part")
 			}
 		}
 		b.proxy.Inject(func(*http.Request) s3test.Fault {

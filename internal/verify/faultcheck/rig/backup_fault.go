@@ -5,8 +5,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"sync"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shardline/shardline/internal/client/session"
