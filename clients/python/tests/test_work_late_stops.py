@@ -38,6 +38,37 @@ def test_only_the_job_that_ran_a_program_is_held_and_goes_back(space, spawn, cod
     assert [job.failures for job in space.claim_many("job", int, limit=2)] == [0]
 
 
+NATIVE_WORKER = """
+import ctypes, os, signal
+from shardline._work import options
+
+arguments = options.work_arguments
+options.work_arguments = lambda *given: [*arguments(*given), "--signal-grace=10m"]
+
+def catch():
+    libc = ctypes.CDLL(None)
+    libc.signal(signal.SIGTERM, libc.getpid)
+
+def solve(job, *_):
+    if %(in_job)s:
+        catch()
+    print(job.tuple[1])
+    job.out("steps", job.tuple[1])
+
+space.work(solve, "job", int, processes=1, ahead=2048, setup=None if %(in_job)s else catch)
+"""
+
+
+@pytest.mark.parametrize("in_job", [True, False])
+def test_results_are_held_while_native_code_handles_sigterm(space, spawn, in_job):
+    space.out_many(("job", n) for n in range(3))
+    worker = spawn(NATIVE_WORKER % {"in_job": in_job})
+    assert [int(worker.stdout.readline()) for _ in range(3)] == [0, 1, 2]
+    worker.terminate()
+    worker.wait()
+    assert not list(space.scan("steps", int))
+
+
 def test_without_work_ahead_reads_see_the_finish_of_a_job_with_a_program(space):
     def step(job):
         subprocess.run(["sleep", "0.02"], check=True)

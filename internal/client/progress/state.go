@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"os"
+	"sync"
+	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -17,8 +19,16 @@ const spoolBytes = limits.PieceBytes
 type State struct {
 	data []byte
 	// file takes the place of data unless it is nil.
-	file *os.File
+	file *sharedFile
 	size int64
+	// release gives up this state's share of the file, once.
+	release func()
+}
+
+// sharedFile is closed when the last state that has it is discarded.
+type sharedFile struct {
+	*os.File
+	users atomic.Int64
 }
 
 // Bytes returns a state whose memory nobody may change any more.
@@ -30,7 +40,7 @@ func File(file *os.File) (State, error) {
 	if err != nil {
 		return State{}, errors.Join(err, file.Close())
 	}
-	return State{file: file, size: info.Size()}, nil
+	return State{file: &sharedFile{File: file}, size: info.Size()}.Share(), nil
 }
 
 // Copy returns all that source has. A large state waits in a temporary file that has no name.
@@ -83,8 +93,27 @@ func (s State) forSending() (State, error) {
 	return Bytes(data), err
 }
 
+// Share returns the same state for a second owner, without a copy.
+func (s State) Share() State {
+	if file := s.file; file != nil {
+		file.users.Add(1)
+		s.release = sync.OnceFunc(func() {
+			if file.users.Add(-1) == 0 {
+				_ = file.Close() // It is only read.
+			}
+		})
+	}
+	return s
+}
+
+// Reader reads the state until it is discarded.
+func (s State) Reader() io.Reader { return s.reader() }
+
+// Discard frees a state that no run has been given.
+func (s State) Discard() { s.discard() }
+
 func (s State) discard() {
 	if s.file != nil {
-		_ = s.file.Close() // It is only read.
+		s.release()
 	}
 }

@@ -112,7 +112,40 @@ func (m *Message) check() error {
 	case m.unknown != "":
 		return fmt.Errorf("a message has the unknown key %s", m.unknown)
 	}
+	if key := m.strayKey(); key != "" {
+		return fmt.Errorf("a message of the type %s cannot have the key %q", m.Type, key)
+	}
 	return nil
+}
+
+// strayKey returns a key of a job's answer that only other messages may set, since its meaning would be dropped.
+func (m *Message) strayKey() string {
+	switch {
+	case m.Type != "done" && m.Type != "fail" && m.Type != "later" && m.Type != "release" && m.Type != "skip":
+	case m.DelayMillis != 0 && m.Type != "later":
+		return "delay_ms"
+	case m.Outs != nil && m.Type != "done":
+		return "outs"
+	case m.Updates != nil && m.Type != "done":
+		return "updates"
+	case m.Space != "":
+		return "space"
+	case m.Claim != "":
+		return "claim"
+	case m.Key != "":
+		return "key"
+	case m.Patterns != nil:
+		return "patterns"
+	case m.Wait:
+		return "wait"
+	case m.More:
+		return "more"
+	case m.Size != 0:
+		return "size"
+	case m.Counting:
+		return "counting"
+	}
+	return ""
 }
 
 // Reader cuts a stream into messages. The stream's first byte chooses their encoding.

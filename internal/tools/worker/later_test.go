@@ -2,6 +2,7 @@ package worker
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,7 +20,11 @@ func TestAProgramsLastRetryAfterCounts(t *testing.T) {
 		"retry-after -4\n":                    loop.DefaultLater,
 		"retry-after 1e300\n":                 limits.Delay,
 	} {
-		if got, _ := errors.AsType[loop.Later](laterOfProgram([]byte(output))); time.Duration(got) != want {
+		var finder retryAfterFinder
+		for part := range slices.Chunk([]byte(output), 7) {
+			_, _ = finder.Write(part)
+		}
+		if got, _ := errors.AsType[loop.Later](finder.later()); time.Duration(got) != want {
 			t.Errorf("%q gives %v, want %v", output, time.Duration(got), want)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"syscall"
 
@@ -52,7 +53,8 @@ func (w *worker) run(working context.Context) (made []shardline.Tuple, err error
 	}
 	defer reader.Close()
 	defer writer.Close()
-	stderr, err := process.NewErrorOutput(w.Log)
+	var retry retryAfterFinder
+	stderr, err := process.NewErrorOutput(io.MultiWriter(&retry, w.Log))
 	if err != nil {
 		return nil, loop.Abort(err)
 	}
@@ -77,23 +79,27 @@ func (w *worker) run(working context.Context) (made []shardline.Tuple, err error
 	case err != nil:
 		return nil, loop.Abort(err)
 	}
+	stdout.program.Store(int64(cmd.Process.Pid))
 	go func() {
 		defer close(outputEnded)
 		stdout.collect()
 	}()
-	stopPolling := state.poll(func() bool { return !started.HasExited() && itsWitness.HasSeenNothing() })
+	isRunning := func() bool {
+		return !started.HasExited() || w.Background == WaitForBackground && !isClosed(outputEnded)
+	}
+	stopPolling := state.poll(func() bool { return isRunning() && itsWitness.HasSeenNothing() })
 	wasNoticed := w.signalAtNotice(started)
 	if w.TimeLimit > 0 { // a burst of starts can take seconds, which are not the program's
 		limit := w.clock.countDown(w.TimeLimit)
 		go func() {
-			if limit.await(ctx) && (!started.HasExited() || w.Background == WaitForBackground && !isClosed(outputEnded)) {
+			if limit.await(ctx) && isRunning() {
 				cancel(timeLimit(w.TimeLimit))
 			}
 		}()
 	}
 	err = cmd.Wait()
-	stopPolling()
 	hasBackground := err == nil && !w.awaitOutput(ctx, outputEnded)
+	stopPolling()
 	_ = reader.Close()
 	<-outputEnded
 	outsideStop := itsWitness.Dismiss()
@@ -106,7 +112,7 @@ func (w *worker) run(working context.Context) (made []shardline.Tuple, err error
 		s.inLoop.Load().Defer()
 	}
 	if err != nil || stop != nil || outsideStop != "" || hasBackground {
-		w.endCutShort(state, started, cmd.ProcessState, stop != nil, outsideStop != "")
+		w.endCutShort(state, started, cmd.ProcessState, runEnd{stop != nil, outsideStop != "", hasBackground})
 	} else {
 		started.End(false)
 	}
@@ -132,7 +138,7 @@ func (w *worker) run(working context.Context) (made []shardline.Tuple, err error
 		return nil, loop.Excuse(err)
 	}
 	if isTryLater(err) {
-		return nil, laterOfProgram(tail)
+		return nil, retry.later()
 	}
 	if err != nil {
 		return nil, &jobFailure{err, tail}

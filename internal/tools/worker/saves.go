@@ -39,6 +39,8 @@ var (
 	// Only the run that finishes stores results. One that resumed after this save would never print these.
 	errHasPrinted = errcode.New(errcode.Invalid, "the job has already printed results, which a run that resumed from here would lack; "+
 		"keep results in the state and print them at the end, and send logs to the error output")
+	errHasFilter = errcode.New(errcode.Invalid, "the job prints through a filter, whose buffer may hold results that a run which resumed from here would lack; "+
+		"write to a file that is part of the state, and filter that at the end")
 )
 
 // withoutSaved drops the variable that a worker has inherited if it runs within a job.
@@ -78,6 +80,8 @@ func (r *running) progressOf(claim string) (*progress.Run, error) {
 		return nil, errNotRunning
 	case r.output != nil && r.output.hasPrinted():
 		return nil, errHasPrinted
+	case r.output != nil && r.output.hasFilter():
+		return nil, errHasFilter
 	}
 	r.saves = true
 	return loop.ProgressOf(r.handling)
@@ -133,13 +137,14 @@ func (w *worker) restoreApart(handling context.Context) (folder, path string, er
 		return folder, "", noRoomForState(err)
 	}
 	path = filepath.Join(folder, "saved")
-	path, err = restore(handling, path, path)
+	path, err = restore(handling, path, path, nil)
 	return folder, path, err
 }
 
 // restore is [savefile.Unpack] for the state of a handler's job. Its error is the handler's.
 // The path is empty if the cluster has lost the state, and then neither the file nor anything in the folder is left.
-func restore(handling context.Context, file, folder string) (path string, err error) {
+// Unless keep is nil, it gets a copy of the state.
+func restore(handling context.Context, file, folder string, keep func(progress.State)) (path string, err error) {
 	run, err := loop.ProgressOf(handling)
 	if err != nil {
 		return "", err
@@ -159,8 +164,19 @@ func restore(handling context.Context, file, folder string) (path string, err er
 	fetching.Go(func() { writer.CloseWithError(run.WriteSaved(ctx, writer)) })
 	defer fetching.Wait()
 	defer reader.Close()
-	if path, err = savefile.Unpack(reader, file, folder); err == nil {
-		_, err = io.Copy(io.Discard, reader) // The state is known to be whole only at its end.
+	var source io.Reader = reader
+	if keep != nil {
+		var state progress.State
+		if state, err = progress.Copy(reader); err == nil {
+			source = state.Reader()
+			keep(state)
+		}
+	}
+	if err == nil {
+		path, err = savefile.Unpack(source, file, folder)
+	}
+	if err == nil {
+		_, err = io.Copy(io.Discard, source) // The state is known to be whole only at its end.
 	}
 	switch {
 	case err == nil:

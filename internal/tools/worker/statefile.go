@@ -4,18 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"syscall"
 
-	"github.com/shardline/shardline/internal/client/gate"
 	"github.com/shardline/shardline/internal/client/loop"
+	"github.com/shardline/shardline/internal/client/progress"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/tools/worker/process"
 	"github.com/shardline/shardline/internal/tools/worker/restart"
+	"github.com/shardline/shardline/internal/tools/worker/savefile"
 )
 
 // With --state-file, each run works in its own scratch folder. So no two slots share the file, and no job finds another's.
@@ -71,6 +71,8 @@ type programState struct {
 	logged string
 	// wasLate is set once a version that comes after results is worth a warning.
 	wasLate bool
+	// captures is empty without --state-file.
+	captures captures
 }
 
 // resumeProgram gives a program that is about to start its job's last save, and begins to follow its restart file.
@@ -89,8 +91,10 @@ func (w *worker) resumeProgram(handling context.Context, cmd *exec.Cmd, scratch 
 			return nil, noRoomForState(err)
 		}
 		var path string
-		if path, err = restore(handling, saved, scratch); path == "" {
+		if path, err = restore(handling, saved, scratch, state.captures.keepWhole); path == "" {
 			saved = ""
+		} else if err = savefile.CheckLinks(scratch, w.StateFiles); err != nil {
+			err = fmt.Errorf("its saved state is refused: %w", err)
 		}
 	}
 	if err != nil {
@@ -107,11 +111,10 @@ func (w *worker) resumeProgram(handling context.Context, cmd *exec.Cmd, scratch 
 	state.log = func(why string) { w.logf(job.Tuple, "%s was not saved: %s", w.StateFiles[0], why) }
 	claim := job.Handle().String()
 	_, _ = w.slots[slot].running.progressOf(claim) // This shows that the job saves.
-	take := func(version io.Reader) error {
-		return w.save(context.Background(), gate.Save{Slot: slot, Claim: claim, State: version})
-	}
-	state.file, err = w.restarts.Follow(scratch, w.StateFiles, take, state.noteRefusal)
+	state.captures.progress = func() (*progress.Run, error) { return w.slots[slot].running.progressOf(claim) }
+	state.file, err = w.restarts.Follow(scratch, w.StateFiles, state.captures.take, state.noteRefusal)
 	if err != nil {
+		state.captures.close()
 		return nil, loop.Abort(err)
 	}
 	return state, nil
@@ -133,6 +136,7 @@ func (p *programState) close() {
 	if p.file != nil {
 		p.file.Close()
 	}
+	p.captures.close()
 	if p.apart != "" {
 		process.RemoveScratch(p.apart)
 	}
@@ -153,21 +157,27 @@ func (p *programState) poll(isUndisturbed func() bool) (stop func()) {
 	return p.file.Poll(isUndisturbed)
 }
 
+// runEnd says why a run is over without a result.
+type runEnd struct{ wasAsked, wasSignalledByStranger, hasBackground bool }
+
 // endCutShort ends the session of a program whose job is not finished, and saves the restart file that it leaves.
 // A write in place counts only if its writer has left as it was asked to, or by its own choice.
-func (w *worker) endCutShort(p *programState, started *process.Session, ending *os.ProcessState, wasAsked, wasSignalledByStranger bool) {
+func (w *worker) endCutShort(p *programState, started *process.Session, ending *os.ProcessState, end runEnd) {
 	if p.file == nil || ending == nil {
 		started.End(true)
 		return
 	}
 	status, _ := ending.Sys().(syscall.WaitStatus)
-	inOrder := wasAsked && !w.isCrash(status) || !wasAsked && ending.ExitCode() == exitTryLater && !wasSignalledByStranger
+	inOrder := end.wasAsked && !w.isCrash(status) || !end.wasAsked && ending.ExitCode() == exitTryLater && !end.wasSignalledByStranger
 	p.wasLate = true
 	// A script may leave at the signal, while the program that it has started goes on to write.
-	p.file.LookLast(inOrder && !started.WasTerminated() && (ending.Exited() || started.IsOver()))
+	p.file.LookLast(inOrder && !end.hasBackground && !started.WasTerminated() && (ending.Exited() || started.IsOver()))
 	haveLeft := started.End(true) && !slices.ContainsFunc(started.Orphans, w.isCrash)
-	if p.file.LookLast(inOrder && wasAsked && haveLeft); !p.file.Exists() {
+	if p.file.LookLast(inOrder && end.wasAsked && haveLeft); !p.file.Exists() {
 		p.log("the program has not written it in the folder in which it was started")
+	}
+	if !end.wasAsked && !end.wasSignalledByStranger && !inOrder && !ending.Success() {
+		p.captures.takeBack()
 	}
 }
 

@@ -61,3 +61,6 @@ func PeakBelow(int, time.Duration) int64 { return 0 }
 
 // ResetPeak does nothing here.
 func ResetPeak(int) {}
+
+// HasFilter cannot see a program's pipes here.
+func HasFilter(int, *os.File) bool { return false }

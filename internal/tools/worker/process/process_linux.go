@@ -112,20 +112,27 @@ func Uptime() time.Duration {
 
 // PeakBelow returns the most resident memory of any living descendant. One that started before since counts with what it has now.
 func PeakBelow(pid int, since time.Duration) (peakBytes int64) {
-	lists, _ := filepath.Glob("/proc/" + strconv.Itoa(pid) + "/task/*/children") // the pattern is valid
-	for _, list := range lists {
-		children, _ := os.ReadFile(list) // the thread may be gone
-		for number := range strings.FieldsSeq(string(children)) {
-			child, _ := strconv.Atoi(number)
-			key := "VmHWM"
-			if tick*time.Duration(statOf(child).Starttime) < since {
-				key = "VmRSS"
-			}
-			kibibytes, _ := strconv.ParseInt(strings.Trim(statusOf(child, key), " kB"), 10, 64)
-			peakBytes = max(peakBytes, kibibytes<<10, PeakBelow(child, since))
+	for _, child := range childrenOf(pid) {
+		key := "VmHWM"
+		if tick*time.Duration(statOf(child).Starttime) < since {
+			key = "VmRSS"
 		}
+		kibibytes, _ := strconv.ParseInt(strings.Trim(statusOf(child, key), " kB"), 10, 64)
+		peakBytes = max(peakBytes, kibibytes<<10, PeakBelow(child, since))
 	}
 	return peakBytes
+}
+
+func childrenOf(pid int) (children []int) {
+	lists, _ := filepath.Glob("/proc/" + strconv.Itoa(pid) + "/task/*/children") // the pattern is valid
+	for _, list := range lists {
+		numbers, _ := os.ReadFile(list) // the thread may be gone
+		for number := range strings.FieldsSeq(string(numbers)) {
+			child, _ := strconv.Atoi(number)
+			children = append(children, child)
+		}
+	}
+	return children
 }
 
 // ResetPeak lowers a process's most resident memory to what it has now.

@@ -8,15 +8,17 @@
 //   - Its program has ended in good order.
 //
 // The last two never hold for a write that had begun when the program was signalled, or that may have met a full
-// disk. See journal/workers/restart-files.md.
+// disk. However a version was made, it is not empty, and has each name that the last one had. See journal/workers/restart-files.md.
 package restart
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -46,8 +48,10 @@ type File struct {
 	folder string
 	// names has the restart file's, and then those of the outputs that are saved with it.
 	names []string
+	// saved are those that the last version had.
+	saved []string
 	// take must copy a version, which is whole only if it ends with io.EOF. Refused hears why a version was not taken.
-	take    func(io.Reader) error
+	take    func(version io.Reader, wasRenamed bool) error
 	refused func(error)
 	// isDiskFull is replaced by tests.
 	isDiskFull func(folder string) bool
@@ -82,8 +86,13 @@ func (v version) is(other version) bool {
 }
 
 // Follow begins to watch a file in a folder, before its program starts. What is there by now is not captured. The caller must call Close.
-func (w *Watcher) Follow(folder string, names []string, take func(io.Reader) error, refused func(error)) (*File, error) {
+func (w *Watcher) Follow(folder string, names []string, take func(io.Reader, bool) error, refused func(error)) (*File, error) {
 	f := &File{folder: folder, names: names, take: take, refused: refused, isDiskFull: isDiskFull}
+	for _, name := range names {
+		if _, err := os.Stat(filepath.Join(folder, name)); err == nil {
+			f.saved = append(f.saved, name)
+		}
+	}
 	for _, name := range names {
 		if err := os.MkdirAll(filepath.Dir(filepath.Join(folder, name)), 0o700); err != nil {
 			return nil, err
@@ -169,16 +178,17 @@ func (f *File) look(isVouchedFor func() bool) {
 	f.mu.Lock()
 	isDoubted := now.writes <= f.doubted
 	f.mu.Unlock()
+	wasRenamed := f.cameByRename(now)
 	switch {
-	case f.cameByRename(now):
+	case wasRenamed:
 	case f.isDiskFull(f.folder): // Many programs go on after a write has failed.
 		f.AroundSignal(func() {})
 		f.refused(errDiskFull)
 		return
-	case isDoubted || now.info.Size() == 0 || !isVouchedFor(): // A program may leave just after it has emptied the file.
+	case isDoubted || !isVouchedFor():
 		return
 	}
-	err := f.capture(now)
+	err := f.capture(now, wasRenamed)
 	if errors.Is(err, errUnsettled) {
 		f.rested = 0
 		return
@@ -204,9 +214,14 @@ func (f *File) cameByRename(v version) bool {
 var errUnsettled = errors.New("the file is being written")
 
 // capture copies the file if it is still this version. A rename meanwhile does not disturb the copy.
-func (f *File) capture(v version) error {
-	if !v.info.Mode().IsRegular() {
+func (f *File) capture(v version, wasRenamed bool) error {
+	switch err := savefile.CheckWithin(f.folder, f.names[0]); {
+	case err != nil:
+		return err
+	case !v.info.Mode().IsRegular():
 		return errors.New("it is not a file")
+	case v.info.Size() == 0:
+		return errors.New("it is empty")
 	}
 	file, err := f.open()
 	if errors.Is(err, fs.ErrNotExist) {
@@ -229,32 +244,42 @@ func (f *File) capture(v version) error {
 	}
 	reader, writer := io.Pipe()
 	var packing sync.WaitGroup
+	var packed []string
 	packing.Go(func() {
-		err := f.pack(writer, file, v.info)
+		var err error
+		packed, err = f.pack(writer, file, v.info)
 		writer.CloseWithError(errors.Join(check(), err))
 	})
-	defer packing.Wait()
-	defer reader.Close()
-	return f.take(reader)
+	err = f.take(reader, wasRenamed)
+	_ = reader.Close() // This only ends the packing.
+	if packing.Wait(); err == nil {
+		f.saved = packed
+	}
+	return err
 }
 
-// pack takes the outputs after the restart file, so that they are at least as long as it says.
-func (f *File) pack(to io.Writer, file *os.File, info fs.FileInfo) error {
+// pack takes the outputs after the restart file, so that they are at least as long as it says. It returns the names that it has found.
+func (f *File) pack(to io.Writer, file *os.File, info fs.FileInfo) (found []string, err error) {
 	if len(f.names) == 1 {
 		_, err := io.Copy(to, file)
-		return err
+		return f.names, err
 	}
 	folder := savefile.NewFolder(to)
 	folder.MayGrow = true
 	if err := folder.AddFile(f.names[0], file, info); err != nil {
-		return err
+		return nil, err
 	}
-	for _, name := range f.names[1:] {
+	for _, name := range f.names {
 		if err := folder.Add(f.folder, name); err != nil {
-			return err
+			return nil, err
+		}
+		if folder.Has(name) {
+			found = append(found, name)
+		} else if slices.Contains(f.saved, name) {
+			return nil, fmt.Errorf("%s is gone, and the last save has it; a program must keep its named outputs for as long as it is to be resumed", name)
 		}
 	}
-	return folder.Close()
+	return found, folder.Close()
 }
 
 // isDiskFull reports whether writes may be failing. A file system may refuse them while it still has a few blocks.

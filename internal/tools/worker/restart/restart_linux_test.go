@@ -1,9 +1,12 @@
 package restart
 
 import (
+	"archive/tar"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -28,7 +31,7 @@ func newRun(t *testing.T, names ...string) *run {
 	require.NoError(t, err)
 	t.Cleanup(watcher.Close)
 	r := &run{T: t}
-	r.File, err = watcher.Follow(t.TempDir(), append([]string{"state"}, names...), func(version io.Reader) error {
+	r.File, err = watcher.Follow(t.TempDir(), append([]string{"state"}, names...), func(version io.Reader, _ bool) error {
 		first := make([]byte, 1)
 		n, _ := version.Read(first)
 		if do := r.midCopy; do != nil {
@@ -218,4 +221,102 @@ func TestAWriteInPlaceThatMayHaveMetAFullDiskIsNeverTaken(t *testing.T) {
 	r.write("whole")
 	r.rests()
 	r.hasTaken("whole")
+}
+
+func TestAnEmptyVersionIsNeverTaken(t *testing.T) {
+	r := newRun(t)
+	r.replace("1")
+	r.looks(1, true)
+	r.replace("")
+	r.rests()
+	r.LookLast(true)
+	r.hasTaken("1")
+}
+
+// entriesOf returns the text of each entry in a folder's state, none of which may come twice.
+func entriesOf(t *testing.T, state string) map[string]string {
+	entries := map[string]string{}
+	for archive := tar.NewReader(strings.NewReader(state)); ; {
+		header, err := archive.Next()
+		if err == io.EOF {
+			return entries
+		}
+		require.NoError(t, err)
+		_, name, _ := strings.Cut(header.Name, "/")
+		require.NotContains(t, entries, name)
+		text, _ := io.ReadAll(archive)
+		entries[name] = string(text)
+	}
+}
+
+func TestAFileInASavedFolderIsTakenOnce(t *testing.T) {
+	r := newRun(t, "out/log", "out", "state")
+	require.NoError(t, r.begin("out/log", 0, "frames").Close())
+	r.replace("1")
+	r.looks(1, true)
+	require.Equal(t, map[string]string{"": "", "state": "1", "out": "", "out/log": "frames"}, entriesOf(t, r.taken[0]))
+}
+
+func TestAVersionThatLacksASavedOutputIsRefused(t *testing.T) {
+	r := newRun(t, "frames")
+	require.NoError(t, r.begin("frames", 0, "a").Close())
+	r.replace("1")
+	r.looks(1, true)
+	r.replace("2")
+	require.NoError(t, os.Rename(r.folder+"/frames", r.folder+"/moved"))
+	r.looks(1, true)
+	require.Len(t, r.taken, 1)
+	require.ErrorContains(t, r.refusal, "frames is gone")
+}
+
+func TestNoNameLeadsOutOfTheFolder(t *testing.T) {
+	for _, name := range []string{"state", "log"} {
+		r, outside := newRun(t, "log"), t.TempDir()+"/private"
+		require.NoError(t, os.WriteFile(outside, []byte("private"), 0o600))
+		r.replace("1")
+		require.NoError(t, os.Symlink(outside, r.folder+"/new"))
+		require.NoError(t, os.Rename(r.folder+"/new", r.folder+"/"+name))
+		r.rests()
+		r.hasTaken()
+		require.ErrorContains(t, r.refusal, "leads out")
+	}
+}
+
+// The writer does each step whole between two looks, or dies in it and stops. Its output is as long as its number of steps.
+func TestEveryVersionThatIsTakenIsOneThatARandomWriterCompleted(t *testing.T) {
+	taken := 0
+	for seed := range uint64(40) {
+		random, r := rand.New(rand.NewPCG(seed, 0)), newRun(t, "frames")
+		for step := 1; random.IntN(12) > 0; step++ {
+			require.NoError(t, r.begin("frames", os.O_TRUNC, strings.Repeat("f", step)).Close())
+			whole := strconv.Itoa(step) + " whole"
+			switch random.IntN(6) {
+			case 0:
+				r.replace("")
+			case 1:
+				r.write(whole)
+			case 2:
+				_ = os.Remove(r.path())
+			case 3:
+				file := r.begin("state", os.O_TRUNC, whole[:2])
+				r.rests()
+				_, _ = file.WriteString(whole[2:])
+				require.NoError(t, file.Close())
+			default:
+				r.replace(whole)
+			}
+			if len(r.taken) > 0 && random.IntN(4) == 0 {
+				require.NoError(t, os.Remove(r.folder+"/frames"))
+			}
+			r.looks(random.IntN(2*restLooks+1), true)
+		}
+		r.write("torn")
+		r.LookLast(false)
+		for _, state := range r.taken {
+			entries := entriesOf(t, state)
+			require.Equal(t, strconv.Itoa(len(entries["frames"]))+" whole", entries["state"], "seed %d", seed)
+		}
+		taken += len(r.taken)
+	}
+	require.Greater(t, taken, 40)
 }

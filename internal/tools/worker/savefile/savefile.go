@@ -6,15 +6,12 @@ package savefile
 
 import (
 	"archive/tar"
-	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 )
 
 const root = "shardline-saved-folder/"
@@ -88,9 +85,16 @@ func NewFolder(to io.Writer) *Folder {
 // Close ends the state.
 func (f *Folder) Close() error { return f.archive.Close() }
 
+// Has reports whether the state has an entry of this name.
+func (f *Folder) Has(name string) bool { return f.added[name] != nil }
+
 // Add adds the file or folder with this name in parent, if there is one. Symbolic links within a folder stay links.
+// A name that has been added before keeps that entry.
 func (f *Folder) Add(parent, name string) error {
 	add := func(name string, info fs.FileInfo) (err error) {
+		if f.Has(name) {
+			return nil
+		}
 		path := parent + "/" + name
 		switch f.added[name] = info; {
 		case info.IsDir():
@@ -106,6 +110,9 @@ func (f *Folder) Add(parent, name string) error {
 		}
 	}
 	if name != "." {
+		if err := CheckWithin(parent, name); err != nil {
+			return err
+		}
 		info, err := os.Stat(parent + "/" + name)
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
@@ -121,6 +128,7 @@ func (f *Folder) Add(parent, name string) error {
 
 // AddFile adds a file that has just been opened, and that info describes.
 func (f *Folder) AddFile(name string, file *os.File, info fs.FileInfo) error {
+	f.added[name] = info
 	h := header(tar.TypeReg, name, info)
 	h.Size = info.Size()
 	if err := f.archive.WriteHeader(h); err != nil {
@@ -163,66 +171,4 @@ func copyFile(to io.Writer, file *os.File, before fs.FileInfo, mayGrow bool) err
 // IsSame reports whether two looks at a path show the same version of one file. Either may be nil.
 func IsSame(a, b fs.FileInfo) bool {
 	return a != nil && b != nil && os.SameFile(a, b) && a.Size() == b.Size() && a.ModTime().Equal(b.ModTime())
-}
-
-// Unpack writes a file's state to a new file, or a folder's into a folder that may exist. It returns the path that it has used.
-func Unpack(state io.Reader, file, folder string) (path string, err error) {
-	buffered := bufio.NewReader(state)
-	if start, _ := buffered.Peek(len(root) + 1); bytes.Equal(start, []byte(root+"\x00")) { // The next read meets any error again.
-		return folder, unpackFolder(tar.NewReader(buffered), folder)
-	}
-	created, err := os.OpenFile(file, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	return file, fill(created, err, buffered)
-}
-
-func fill(file *os.File, openErr error, from io.Reader) error {
-	if openErr != nil {
-		return openErr
-	}
-	_, err := io.Copy(file, from)
-	return errors.Join(err, file.Close())
-}
-
-// unpackFolder writes nothing outside the folder, whatever names and links the archive has.
-func unpackFolder(archive *tar.Reader, folder string) error {
-	if err := os.MkdirAll(folder, 0o700); err != nil {
-		return err
-	}
-	inside, err := os.OpenRoot(folder)
-	if err != nil {
-		return err
-	}
-	defer inside.Close()
-	for {
-		header, err := archive.Next()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err == nil {
-			err = unpackEntry(inside, header, archive)
-		}
-		if err != nil {
-			return fmt.Errorf("the saved folder: %w", err)
-		}
-	}
-}
-
-func unpackEntry(inside *os.Root, header *tar.Header, content io.Reader) error {
-	name := filepath.Clean(strings.TrimPrefix(header.Name, root))
-	if err := inside.MkdirAll(filepath.Dir(name), 0o700); err != nil {
-		return err
-	}
-	switch header.Typeflag {
-	case tar.TypeDir:
-		return inside.MkdirAll(name, 0o700)
-	case tar.TypeSymlink:
-		return inside.Symlink(header.Linkname, name)
-	case tar.TypeReg:
-		file, err := inside.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fs.FileMode(header.Mode).Perm())
-		if err = fill(file, err, content); err != nil {
-			return err
-		}
-		return inside.Chtimes(name, header.ModTime, header.ModTime)
-	default:
-		return fmt.Errorf("%q is no file, folder or symbolic link", name)
-	}
 }

@@ -109,3 +109,48 @@ func TestNamesNeedNotBeText(t *testing.T) {
 	write(t, folder+"/\xff/\xe9", "1")
 	require.FileExists(t, roundTrip(t, folder)+"/\xff/\xe9")
 }
+
+func unpackCrafted(t *testing.T, entries ...tar.Header) (folder string, err error) {
+	var state bytes.Buffer
+	crafted := NewFolder(&state)
+	for _, entry := range entries {
+		entry.Name = root + entry.Name
+		require.NoError(t, crafted.archive.WriteHeader(&entry))
+	}
+	require.NoError(t, crafted.Close())
+	return Unpack(&state, "", t.TempDir())
+}
+
+func link(name, target string) tar.Header {
+	return tar.Header{Typeflag: tar.TypeSymlink, Name: name, Linkname: target}
+}
+
+func TestAFileKeepsItsModeWhateverTheUmask(t *testing.T) {
+	folder, err := unpackCrafted(t, tar.Header{Name: "tool", Mode: 0o777})
+	require.NoError(t, err)
+	info, err := os.Stat(folder + "/tool")
+	require.NoError(t, err)
+	require.EqualValues(t, 0o777, info.Mode().Perm())
+}
+
+func TestTheFirstOfTwoEntriesStands(t *testing.T) {
+	folder, err := unpackCrafted(t, tar.Header{Name: "latest", Mode: 0o600}, link("latest", "7"))
+	require.NoError(t, err)
+	info, err := os.Lstat(folder + "/latest")
+	require.NoError(t, err)
+	require.True(t, info.Mode().IsRegular())
+}
+
+func TestOnlyLinksWithinANamedFolderMayLeadOut(t *testing.T) {
+	outside, names := t.TempDir(), []string{"run/deep/state", "log", "run"}
+	for name, isAllowed := range map[string]bool{"run/input": true, "log": false, "other": false, "run": false, "run/deep": false} {
+		for _, target := range []string{outside, outside + "/new"} {
+			folder, err := unpackCrafted(t, link(name, target))
+			require.NoError(t, err)
+			require.Equal(t, isAllowed, CheckLinks(folder, names) == nil, "%s to %s", name, target)
+		}
+	}
+	folder, err := unpackCrafted(t, link("run/input", outside), link("log", "run/input"))
+	require.NoError(t, err)
+	require.ErrorContains(t, CheckLinks(folder, names), "leads out")
+}

@@ -104,25 +104,34 @@ def unpack(path: Path) -> None:
             return
         file.seek(0)
         path.unlink()
+        path.mkdir(0o700)
         with tarfile.open(fileobj=file, mode="r:") as archive:
             for entry in archive:
-                _unpack_entry(archive, entry, path.resolve())
+                _unpack_entry(archive, entry, path)
 
 
 def _unpack_entry(archive: tarfile.TarFile, entry: tarfile.TarInfo, folder: Path) -> None:
-    """Write nothing outside the folder, whatever names and links the archive has."""
-    path = (folder / entry.name.removeprefix(_ROOT).lstrip("/")).resolve()
-    if not path.is_relative_to(folder):
+    """Write nothing outside the folder or through a link, and keep the first of two entries."""
+    name = Path(os.path.normpath(f"{entry.name}/".removeprefix(f"{_ROOT}/")))
+    if name.is_absolute() or ".." in name.parts:
         raise Invalid(f"the saved folder has an entry outside it: {entry.name!r}")
-    (path if entry.isdir() else path.parent).mkdir(parents=True, exist_ok=True)
-    if entry.issym():
+    for above in reversed(name.parents):
+        if not os.path.lexists(folder / above):
+            (folder / above).mkdir(0o700)
+        elif not stat.S_ISDIR((folder / above).lstat().st_mode):
+            raise Invalid(f"the saved folder has an entry that may be outside it: {entry.name!r}")
+    if os.path.lexists(path := folder / name):
+        return
+    if entry.isdir():
+        path.mkdir(0o700)
+    elif entry.issym():
         path.symlink_to(entry.linkname)
     elif entry.isreg() and (content := archive.extractfile(entry)):
-        with path.open("wb") as file:
+        with path.open("xb") as file:
             shutil.copyfileobj(content, file, _CHUNK_BYTES)
         path.chmod(entry.mode & 0o777)
         os.utime(path, (entry.mtime, entry.mtime))
-    elif not entry.isdir():
+    else:
         raise Invalid(f"{entry.name!r} in the saved folder is no file, folder or symbolic link")
 
 

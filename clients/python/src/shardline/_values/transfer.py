@@ -206,7 +206,8 @@ def view_of(source: Any, taker: str) -> memoryview:
     """Return the bytes of a buffer that the method named taker was given."""
     try:
         typed = memoryview(source)
-        view = typed.cast("B")
+        # Like `tobytes`, this gives an array's items in C's order, however they lie in memory.
+        view = typed.cast("B") if typed.c_contiguous else memoryview(typed.tobytes())
     except (TypeError, ValueError):
         raise Invalid(f"{taker} takes bytes or a file's path, not {source!r:.80}") from None
     if _POINTER.search(_FIELD_NAME.sub("", typed.format)):

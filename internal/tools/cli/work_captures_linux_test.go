@@ -1,0 +1,64 @@
+package cli_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCaptures(t *testing.T) {
+	runAll(t, map[string]func(*shell){
+		"a program in the background is saved":     backgroundIsSaved,
+		"a failed run takes back a write in place": failureTakesBackAWrite,
+		"no save behind a filter":                  noSaveBehindAFilter,
+		"a state's link does not lead out":         linkDoesNotLeadOut,
+	})
+}
+
+// awaitSave waits until the one running job has a save.
+const awaitSave = `until shardline held '("job", ?int, ?string)' --json | grep -q '"saved"'; do sleep 0.05; done`
+
+func backgroundIsSaved(s *shell) {
+	s.add("a")
+	s.ok("work", jobs, "--until-done", "--state-file", "state", "--background", "wait", "--",
+		s.script(`(while kill -0 $$ 2>/dev/null; do sleep 0.05; done; printf 1 > new; mv new state; `+awaitSave+`) &`))
+}
+
+func failureTakesBackAWrite(s *shell) {
+	s.add("a")
+	work := func(script string) {
+		s.ok("work", jobs, "--limit", "1", "--tries", "9", "--signal-grace", "0", "--state-file", "state", "--", s.script(script))
+	}
+	const awaitTorn = `until shardline held '("job", ?int, ?string)' --json | grep -q '"size":4'; do sleep 0.05; done; exit 1`
+	work(`printf whole > new; mv new state; ` + awaitSave + `; printf half > state; ` + awaitTorn)
+	work(`[ "$(cat state)" = whole ] || exit 0; printf torn > state; ` + awaitTorn)
+	s.resumesFrom("whole")
+}
+
+func noSaveBehindAFilter(s *shell) {
+	const save = `printf "$1" > state; until pgrep -s 0 -x "$2" > /dev/null; do sleep 0.05; done; shardline save state`
+	s.add("a")
+	step := s.write("step.sh", save)
+	for _, script := range []string{
+		`{ echo 1; until [ -e ended ]; do sleep 0.05; done; } | while read n; do sh ` + step + ` loop sleep; touch ended; done`,
+		`sh ` + step + ` tee tee | tee log`,
+	} {
+		worker := s.start("work", jobs, "--limit", "1", "--signal-grace", "0", "--", s.script(script+"; exit 1"))
+		worker.exits(0)
+		require.NotContains(s, worker.stderr.String(), "filter")
+	}
+	worker := s.start("work", jobs, "--limit", "1", "--signal-grace", "0", "--", s.script(`sh `+step+` filtered sed | sed s/a/b/; exit 1`))
+	worker.exits(0)
+	require.Contains(s, worker.stderr.String(), "through a filter")
+	s.resumesFrom("tee")
+}
+
+func linkDoesNotLeadOut(s *shell) {
+	s.add("a")
+	s.write("private", "private")
+	s.ok("work", jobs, "--limit", "1", "--signal-grace", "0", "--", s.script(`mkdir run; echo 1 > run/state; ln -s "$PWD/private" run/log; shardline save run; exit 1`))
+	worker := s.start("work", jobs, "--limit", "1", "--signal-grace", "0", "--state-file", "state,log", "--", s.script(`echo step >> log`))
+	worker.exits(0)
+	require.Contains(s, worker.stderr.String(), "log leads out")
+	require.Equal(s, "private", s.read("private"))
+}
