@@ -445,8 +445,8 @@ func (r *Run) viaHTTP(ctx context.Context, addr string, q Req) Resp {
 			return Resp{Code: "transport", Msg: err.Error()}
 		}
 		var space struct{ ID uint64 }
-		if must(json.Unmarshal(text, &space)); space.ID == 0 { // The cancel itself is not sent, but an earlier try may have run.
-			return Resp{Code: "transport", Msg: string(text)}
+		if must(json.Unmarshal(text, &space)); space.ID == 0 {
+			return parseReply(text)
 		}
 		body["space_id"] = space.ID
 	}
