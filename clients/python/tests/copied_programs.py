@@ -1198,6 +1198,182 @@ PROGRAMS = {
         import library, mimetypes
         def compute(n): return mimetypes.guess_type("a.pose")
     """,
+    "a constructor that assigns to a library": """
+        import csv
+        class Reader:
+            def __init__(self): csv.excel.delimiter = ";"
+            def read(self, n): return next(csv.reader(["a;b"], csv.excel))
+        compute = Reader().read
+    """,
+    "a constructor that fills a library's table": """
+        import mimetypes
+        class Kinds:
+            def __init__(self): mimetypes.suffix_map[".pose"] = ".txt"
+            def of(self, n): return mimetypes.suffix_map.get(".pose")
+        compute = Kinds().of
+    """,
+    "a constructor that calls a setter": """
+        import calendar
+        def configure(): calendar.setfirstweekday(6)
+        class Week:
+            def __init__(self): configure()
+            def start(self, n): return calendar.firstweekday()
+        compute = Week().start
+    """,
+    "a setter in a namesake of a sent function": """
+        # LAB
+        import calendar
+        def run(): calendar.setfirstweekday(6)
+        # SCRIPT
+        import calendar, lab
+        def run(): return calendar.firstweekday()
+        compute, _ = lambda n: run(), lab.run()
+    """,
+    "settings that setup loads": """
+        import helper
+        def setup():
+            for name, value in {"FAC" + "tor".upper(): 9}.items(): setattr(helper, name, value)
+        def compute(n): return helper.FACTOR * n
+    """,
+    "a default that setup may replace": """
+        import sys
+        DEVICE, LIMITS = "cpu", {"sizes": [1, 2]}
+        def setup():
+            global DEVICE, LIMITS
+            if not sys.path: DEVICE = LIMITS = None
+        def compute(n): return DEVICE, LIMITS
+    """,
+    "a large default that setup does not replace": """
+        import sys
+        MODEL = bytearray(9)
+        def setup():
+            global MODEL
+            if not sys.path: MODEL = None
+        def compute(n): return MODEL
+    """,
+    "sets under no name of their own": """
+        import functools
+        def order(n, given, default=set("default value")): return list(given), list(default)
+        TABLE, key = {"a": (frozenset("in a tuple"), [set("in a list")])}, "a"
+        first = functools.partial(order, given=set("of a partial"))
+        def compute(n): return first(n), TABLE[key], max(TABLE[key][0], key=len)
+    """,
+    "the methods of sets": """
+        ALLOWED, METALS, seen = {"C", "N", "O"}, {"Fe", "Zn"}, {"CC", "CN"}
+        def compute(n):
+            seen.add("CO")
+            found = any(each in "FeO" for each in METALS), "CO" in seen
+            return found, ALLOWED.issuperset("CN"), METALS.isdisjoint(["Fe"])
+    """,
+    "missing values": """
+        import math, numpy
+        own = float("nan")
+        values, labels = [numpy.nan, math.nan, own, math.inf], {numpy.nan: "not measured"}
+        def compute(n):
+            same = [each is other for each in values for other in (numpy.nan, math.nan, own)]
+            return same, labels.get(numpy.nan), values
+    """,
+    "a library's property": """
+        # LIBRARY
+        import sys, types
+        _native = {}
+        class _Module(types.ModuleType):
+            exact = property(lambda _: _native.get(0), lambda _, new: _native.update({0: new}))
+        sys.modules[__name__].__class__ = _Module
+        # SCRIPT
+        import library
+        library.exact = True
+        def compute(n): return library.exact
+    """,
+    "the program's arguments": """
+        import sys
+        def compute(n): return sys.argv
+    """,
+    "an ordered dict that is its own attributes": """
+        import collections
+        class Config(collections.OrderedDict):
+            radius = 2
+            def __init__(self, **settings):
+                super().__init__(**settings)
+                self.__dict__ = self
+        config = Config(bits=2048)
+        config.radius = 3
+        def compute(n): return config.radius, config.bits, list(config)
+    """,
+    "an object whose attributes are in another": """
+        class Config:
+            def __init__(self, **values): self._values = values
+            def __getattr__(self, name):
+                try: return self._values[name]
+                except KeyError: raise AttributeError(name) from None
+        config = Config(radius=2)
+        def compute(n): return config.radius
+    """,
+    **{
+        f"a pool that starts by {method}": f"""
+            import helper, multiprocessing
+            def square(n): return helper.scale(n) * n
+            def compute(n):
+                with multiprocessing.get_context("{method}").Pool(1) as pool:
+                    return pool.map_async(square, [n]).get(30)
+        """
+        for method in ("spawn", "forkserver")
+    },
+    "a local variable with the name of a module": """
+        import numpy
+        def read_weights():
+            array = numpy.arange(5)
+            array.setflags(write=False)
+            return array
+        WEIGHTS = read_weights()
+        def compute(n): return int(numpy.sum(WEIGHTS))
+    """,
+    "a library's function that sets something in its argument": """
+        # LIBRARY
+        class Graph(list): pass
+        def set_weights(graph, weights): graph.extend(weights)
+        # SCRIPT
+        import library
+        library.set_weights(graph := library.Graph(), [1, 2])
+        def compute(n): return graph
+    """,
+    "a variable that only data names": """
+        import pandas
+        frame, CUTOFF, QUERIES = pandas.DataFrame({"a": [1, 7]}), 5, {"small": "a < @CUTOFF"}
+        def compute(n): return len(frame.query(QUERIES["small"]))
+    """,
+    "a variable that only native code sees": """
+        import sqlite3, sys
+        DB = sqlite3.connect(":memory:")
+        def compute(n): sqlite3.connect(":memory:").backup(sys._getframe().f_globals["db".upper()])
+    """,
+    "type hints": """
+        import typing, typing_extensions
+        T = typing.TypeVar("T")
+        Alias = getattr(typing, "TypeAliasType", typing_extensions.TypeAliasType)
+        Vector = Alias("Vector", list[T], type_params=(T,))
+        class Row(typing.TypedDict): number: int
+        class Hit(Row, total=False): score: float
+        def compute(n: Vector[int]) -> Hit:
+            return Hit(number=n), typing.get_type_hints(Hit), Hit.__total__, Vector.__value__
+    """,
+    "a log handler's filter": """
+        import logging
+        def add_run(record):
+            record.run = RUN
+            return True
+        RUN, handler = "run7", logging.FileHandler("log")
+        handler.addFilter(add_run), logging.addLevelName(25, "HIT")
+        logging.basicConfig(level=25, handlers=[handler], format="%(run)s %(levelname)s")
+        def compute(n):
+            open("log", "w").close(), logging.log(25, "")
+            return open("log").read()
+    """,
+    "a table of IDs": """
+        atoms = [[6], [8]]
+        charges = {id(each): 1 for each in atoms}
+        def compute(n): return [charges.get(id(each)) for each in atoms]
+    """,
 }
 # Each has the words that `work` must refuse it with in a script without a guard, and the script.
 REFUSED = {

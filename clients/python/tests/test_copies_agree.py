@@ -41,10 +41,17 @@ print(_json.dumps([_plain, _found]))
 """
 # What the refusal names.
 REFUSALS = {
-    "a module that was loaded from a path": "'plugin'",
     "a mapped file": "memmap",
     "a manager": "Manager",
-    "the order of sets": "'FEATURES'",
+    "the order of sets": "has got new members",
+    "the type of a set": "isinstance",
+    "a constructor that fills a library's table": "'mimetypes.suffix_map'",
+    "a constructor that calls a setter": "calendar.setfirstweekday",
+    "a setter in a namesake of a sent function": "calendar.setfirstweekday",
+    "a variable that only data names": "'CUTOFF'",
+    "a variable that only native code sees": "'DB'",
+    "a large default that setup does not replace": "'MODEL'",
+    "a table of IDs": "IDs",
     "identities": "__subclasses__",
     "assignments to libraries": "'rdkit.Chem.Descriptors._descList'",
     "what calls have changed in pure Python libraries": "ElementTree.register_namespace",
@@ -68,8 +75,6 @@ REFUSALS = {
     "main has a module set a library": "calendar.setfirstweekday",
     "main sets an unknown library": "calendar.setfirstweekday",
     "main sets a library by another verb": "mimetypes.init",
-    "columns from a set": "'FEATURES'",
-    "a set in an object": "'features'",
     "a callable object that shows warnings": "'warnings.showwarning'",
     "a private table with a connection": "'table'",
     "a generator that seeds itself through a stored method": "'compute'",
@@ -87,7 +92,6 @@ REFUSALS = {
     "a library that needs a module which opens a database": "'helper'",
     "a module's connection whose error is caught": "'helper.UNUSED'",
     "a search for rules, one of which has a connection": "'lab.DB'",
-    "a search for classes, one of which has a connection": "'lab.DB'",
 }
 # Where the program has all that it does not do under its guard.
 PLACES = "script", "module"

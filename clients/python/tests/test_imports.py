@@ -427,3 +427,36 @@ def test_an_unknown_annotation_leaves_the_others(space, shardline_cluster):
     environment = os.environ | settings | {"PYTHONPATH": path}
     subprocess.run(["python3.14", "-c", script], env=environment, check=True)
     assert space.take("result", int, int) == ("result", 3, 2)
+
+
+@pytest.mark.parametrize("folder", ["lib/site-packages/kit/Contrib", "share/Kit/Contrib"])
+def test_a_worker_elsewhere_gets_the_arguments_and_a_library_s_own_folder(
+    run, tmp_path, worker, folder
+):
+    (tmp_path / folder).mkdir(parents=True)
+    (tmp_path / folder / "scorer.py").write_text(
+        "import sqlite3\nDB = sqlite3.connect(':memory:')\n"
+        "def score(): return DB.execute('select 7').fetchone()"
+    )
+    run(f"""
+        import os, sys
+        from shardline._work.sending import program
+        program._SHARED_FOLDER = os.path.abspath("share")
+        sys.path.append(os.path.abspath("{folder}"))
+        import scorer
+        with space.executor() as executor:
+            assert executor.submit(lambda: sys.argv).result() == sys.argv
+            assert executor.submit(lambda: scorer.score()).result() == (7,)
+    """)
+
+
+def test_a_worker_drops_the_handler_and_the_level_that_the_program_has_dropped(run, tmp_path):
+    run("""
+        import logging
+        log = logging.getLogger("dock")
+        def look(): return log.level, [each.baseFilename for each in log.handlers]
+        with space.executor(processes=1) as executor:
+            for level, files in (10, "a"), (10, "b"), (0, ""):
+                log.level, log.handlers = level, list(map(logging.FileHandler, files))
+                assert executor.submit(look).result() == look()
+    """)

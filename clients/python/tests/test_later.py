@@ -1,5 +1,6 @@
 """A job can ask to run again later, which costs no try and says nothing about its worker."""
 
+import asyncio
 import json
 import subprocess
 import sys
@@ -8,6 +9,7 @@ import time
 import pytest
 
 import shardline
+from support import eventually
 
 JOB = "job", int
 # More than a job's tries, and than the failures in a row that would stop a worker.
@@ -127,3 +129,35 @@ def test_status_lists_a_job_while_it_keeps_saying_it(space, command):
 def test_a_delay_that_is_no_number_is_refused(seconds):
     with pytest.raises(shardline.Invalid, match="seconds"):
         shardline.Later(seconds)
+
+
+@pytest.mark.parametrize("name", [None, "sweep"])
+def test_a_call_that_waits_out_its_delay_can_be_cancelled(space, own_cache, name):
+    def fetch():
+        raise shardline.Later(600)
+
+    executor = space.executor(name, processes=1)
+    try:
+        future = executor.submit(fetch)
+        eventually(lambda: space.count("shardline.call", str, int, bytes, bytes).delayed)
+        assert future.cancel()
+    finally:
+        space.cancel("shardline.call", str, int, bytes, bytes)
+        executor.shutdown()
+
+
+@pytest.mark.skipif(sys.version_info < (3, 11), reason="it needs asyncio.TaskGroup")
+def test_it_costs_no_try_inside_a_task_group(space, tmp_path):
+    async def fetch():
+        if not (tmp_path / "asked").exists():
+            (tmp_path / "asked").touch()
+            raise shardline.Later(0)
+
+    async def handle(job):
+        async with asyncio.TaskGroup() as group:
+            group.create_task(fetch())
+        job.out("failures", job.failures)
+
+    space.out("job", 1)
+    space.work(handle, *JOB, until_done=True)
+    assert space.take("failures", int) == ("failures", 0)

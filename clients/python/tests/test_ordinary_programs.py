@@ -75,9 +75,10 @@ def test_the_calls_of_a_seeded_program_draw_different_numbers_that_repeat(with_e
 
 def test_each_call_sees_a_plain_table_as_it_is_then(with_executor):
     with_executor("""
-        table, row = {"a": 1, "b": 2}, [1]
-        look = lambda given: repr((table, row, given is row))
-        for change in "pass", "row[0] = True", "row.append(2)", "table['a'] = table.pop('a')":
+        table, row, kinds = {"a": 1, "b": 2}, [1], {"a", "b"}
+        look = lambda given: repr((table, row, given is row, kinds))
+        changes = "row[0] = True", "row.append(2)", "table['a'] = table.pop('a')", "kinds.add('c')"
+        for change in "pass", *changes:
             exec(change)
             assert [call(look, row), call(look, [1])] == [look(row), look([1])], change
     """)

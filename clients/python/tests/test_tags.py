@@ -114,3 +114,42 @@ def test_status_says_why_workers_die_in_setup(space, command):
         space.work(lambda job: None, *JOB, setup=setup)
     advice = json.loads(command("status", "--json").stdout)["advice"]
     assert any("No module named 'a_missing_package'" in each for each in advice), advice
+
+
+WORK = "\nspace.out('job', 1); space.work(score, 'job', int, limit=1, record=True)"
+# Each has its files, in which K is 1 and then 2.
+EDITS = {
+    "an imported constant": {
+        "lab.py": "CUTOFF = K",
+        "main": "from lab import CUTOFF\nscore = lambda job: job.out('score', CUTOFF)",
+    },
+    "a local variable": {
+        "main": "def make(n=K):\n    return lambda job: job.out('score', n)\nscore = make()"
+    },
+    "a constant from a file": {
+        "cutoff": "K",
+        "main": "CUTOFF = open('cutoff').read()\nscore = lambda job: job.out('score', CUTOFF)",
+    },
+    "a named function's helper": {
+        "energy.py": "def of(): return K",
+        "lab.py": "import energy\ndef score(job): job.out('score', energy.of())",
+        "main": "score = 'lab:score'",
+    },
+    "a file that changes after its import": {
+        "lab.py": "def score(job): job.out('score', K)",
+        "main": "from lab import score\n"
+        "print(\"def score(job): job.out('score', 2)\", end='', file=open('lab.py', 'w'))",
+    },
+}
+
+
+@pytest.mark.parametrize("edit", EDITS)
+def test_the_tag_changes_with_the_results(space, run, tmp_path, monkeypatch, edit):
+    monkeypatch.setenv("PYTHONDONTWRITEBYTECODE", "1")
+    for number in "112":
+        files = {name: text.replace("K", number) for name, text in EDITS[edit].items()}
+        for name, text in files.items():
+            (tmp_path / name).write_text(text)
+        run(files["main"] + WORK)
+    first, again, edited = space.history(*JOB)
+    assert first.tag == again.tag != edited.tag

@@ -160,3 +160,22 @@ def test_a_notebook_s_function_has_its_latest_variables_and_its_text(space, tmp_
     subprocess.run([sys.executable, "-c", NOTEBOOK, *cells], check=True)
     assert list(space.scan("result", shardline.ANY)) == [("result", 5)]
     assert "TOTAL // job.tuple[1]" in next(space.parked(*JOB)).error
+
+
+def test_tensors_keep_their_memory_their_gradients_and_their_settings(space, compare):
+    pytest.importorskip("torch")
+    outcome = compare("""
+        import numpy, torch
+        torch.manual_seed(1)
+        torch.backends.cudnn.deterministic = torch.backends.cuda.matmul.allow_tf32 = True
+        whole, array, layer = torch.zeros(4), numpy.zeros((2, 2)), torch.nn.Linear(1, 1)
+        part, shared = whole[2:], torch.from_numpy(array)
+        layer(torch.ones(1)).backward()
+        def setup(): torch.nn.Linear(2, 2)
+        def compute(n):
+            whole[3] = array[1, 0] = n
+            flags = torch.backends.cudnn.deterministic, torch.backends.cuda.matmul.allow_tf32
+            return part, shared, layer.weight, layer.weight.grad, flags, torch.ones(1)
+        torch.set_default_device("meta")
+    """)
+    assert space.try_take("result", str) == ("result", outcome)

@@ -127,7 +127,12 @@ class Mailbox:
     def cancel(self, number: object) -> list[int]:
         """Remove some matching calls that no worker holds, and return their numbers."""
         limit = wire.MAX_BATCH_TUPLES if number is int else 1
-        return [call[2] for call in self._space.try_take_many(*self._calls(number), limit=limit)]
+        calls = self._calls(number)
+        # Those that have said `Later` come first, so that none escapes by falling due.
+        delayed = operations.take_many(self._space.name, wire.INP, calls, limit, None)
+        delayed.request["area"], delayed.discards = wire.DELAYED, True
+        taken = self._space._run(delayed) or self._space.try_take_many(*calls, limit=limit)
+        return [call[2] for call in taken]
 
     def keep_cancellation(self, number: int) -> None:
         """Note that a call has been removed without an outcome."""

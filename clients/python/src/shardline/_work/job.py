@@ -15,7 +15,7 @@ from .._transport import gate
 from .._transport.lifecycle import Client
 from .._transport.wire import Message
 from .._values import new_transfer
-from ..errors import Invalid, ShardlineError
+from ..errors import Invalid, Later, ShardlineError
 from .scratch import Scratch
 
 if TYPE_CHECKING:
@@ -150,3 +150,13 @@ class Finish(NamedTuple):
     results: list[Tuple]
     error: ShardlineError | None
     """None if the results were stored, OutcomeUnknown if they may be, or why they were not."""
+
+
+def later_in(error: BaseException) -> Later | None:
+    """Find it also in the group that `asyncio.TaskGroup` raises, if that has nothing else."""
+    if isinstance(error, Later):
+        return error
+    if not type(error).__name__.endswith("ExceptionGroup"):
+        return None
+    found = [later_in(each) for each in getattr(error, "exceptions", ())]
+    return found[0] if found and all(found) else None

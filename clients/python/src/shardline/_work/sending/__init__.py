@@ -13,7 +13,9 @@ the constants get the program's values, and the others are compared with the pro
 | `reach` | the program | Follows that to the variables and the libraries that it may use. |
 | `changes` | the program | Finds the changes to libraries that no child would repeat. |
 | `parcel` | the program | Pickles a value, with a manifest of all that it needs. |
-| `objects`, `exceptions` | both | Mend or refuse what plain pickling would get wrong. |
+| `objects`, `exceptions`, `tensors` | both | Mend or refuse what plain pickling would get wrong. |
+| `sets` | both | Keeps the program's order in the copy of a set. |
+| `traps` | a child | Stands in for the variables that are not copied. |
 | `digests` | both | Sum up a value, so that two processes can compare it. |
 | `caches` | both | Reads the entries of cached functions. |
 | `settings` | both | Carries the known settings of libraries. |

@@ -15,8 +15,8 @@ from types import FunctionType, MethodType
 from typing import NamedTuple
 
 from .bytecode import uses_of
-from .digests import MISSING, Place, place_of, value_at
-from .program import MAIN, Program, is_module, namespace_of, running_lines
+from .digests import MISSING, place_of, value_at
+from .program import MAIN, Place, Program, is_module, namespace_of, running_lines
 from .settings import KNOWN_LIBRARIES
 from .text import Statement
 
@@ -145,21 +145,22 @@ class Changes:
         """Return the statements that may change the object in a variable."""
         return [each for each in self._all if each.place[:2] == place]
 
-    def only_in_program(self, changes: list[Change], sent: set[str]) -> Iterator[Change]:
-        """Yield those that may have run here, and that no sent function repeats."""
+    def that_ran(self, changes: list[Change]) -> Iterator[Change]:
+        """Yield those that may have run here."""
         if not changes:
             return
-        running = running_lines()
+        running = running_lines(self._program.names)
         called = self._called(running)
         for change in changes:
             where, line = (change.module, change.statement.function), change.statement.line
             may_have_run = where in called and line <= running.get(where, line)
-            if may_have_run and where[1] not in sent and not self._is_skipped(change.module, line):
+            if may_have_run and not self._is_skipped(change.module, line):
                 yield change
 
     def _is_skipped(self, module: str, line: int) -> bool:
         """An import skips what is under a module's `__main__` guard."""
-        return module != MAIN and line in self._texts[module][0].guarded
+        is_imported = self._program.own[module].get("__name__", MAIN) != MAIN
+        return is_imported and line in self._texts[module][0].guarded
 
     def _called(self, running: dict[tuple[str, str], int]) -> set[tuple[str, str]]:
         """Return the functions that are running, and all that they or the top of a module name."""
@@ -187,7 +188,7 @@ class Changes:
         """This finds a seed from before this package was imported."""
         if not (seeds := [each for each in self.seeds if not each.statement.function]):
             return False
-        running = running_lines()
+        running = running_lines(self._program.names)
         return any(e.statement.line <= running.get((e.module, ""), e.statement.line) for e in seeds)
 
 
@@ -196,10 +197,24 @@ def _is_setter(change: Change) -> bool:
     name = change.place[-1]
     if _OTHER_SETTERS.fullmatch(change.name) or name == "setattr":
         return True
+    called = value_at(change.place)
     if _SETTER.fullmatch(name):
+        if name.startswith(("set_", "add_")) and _changes_its_argument(called):
+            return False
         is_known = change.package in KNOWN_LIBRARIES - sys.stdlib_module_names
         # Their other functions with such names change their arguments.
         return not is_known or name.lower().startswith(("register", "logto"))
-    called = value_at(change.place)
     called = called.__func__ if type(called) is MethodType else called
     return type(called) is FunctionType and bool(uses_of(called.__code__).assigned)
+
+
+def _changes_its_argument(called: object) -> bool:
+    """Return whether a function works on an object that it is given, and has no state to keep."""
+    code = getattr(function := namespace_of(called).get("__wrapped__", called), "__code__", None)
+    if type(function) is not FunctionType or not code or code.co_argcount < 2:
+        return False
+    uses, first = uses_of(code), code.co_varnames[0]
+    attributes = {name for owner, name in uses.attributes if owner == first} - {*dir(str), *dir({})}
+    held = [function.__globals__.get(name) for name in uses.variables]
+    is_stateless = not uses.assigned and all(e is None or callable(e) or is_module(e) for e in held)
+    return first not in ("self", "cls") and bool(attributes) and is_stateless

@@ -11,18 +11,17 @@ import sys
 from collections.abc import Iterable
 from contextlib import suppress
 from hashlib import blake2b, sha256
-from types import CodeType, FunctionType, GeneratorType, MappingProxyType, MethodType
+from types import CodeType, FunctionType, MappingProxyType, MethodType, ModuleType
 from typing import Any
 
-from . import objects
+from . import objects, sets
 from .bytecode import uses_of
 from .caches import entries_of
-from .program import MAIN, Namespace, is_module, is_own, namespace_of
+from .program import MAIN, Namespace, Place, detached, is_module, is_own, namespace_of
+from .traps import Trap
 
 SCALARS = frozenset({type(None), bool, int, float, complex, str, bytes})
 MISSING: Any = type("Missing", (), {})()
-Place = tuple[str, ...]
-"""A module's name, and the attributes that lead from there to a value."""
 
 _CONSTANTS = {
     *("datetime.date", "datetime.datetime", "datetime.time", "datetime.timedelta", "range"),
@@ -57,11 +56,23 @@ def changeable_entries(cached: Any) -> list[tuple[Any, Any, object]]:
 
 
 def value_at(place: Place) -> Any:
-    value = sys.modules.get(place[0])
+    value = detached.get(place[0]) or sys.modules.get(place[0])
+    if type(value) is ModuleType and len(place) == 2:
+        return vars(value).get(place[1], MISSING)
     for name in place[1:]:
-        owners = value.__mro__ if isinstance(value, type) else [value]
+        owner, owners = value, value.__mro__ if isinstance(value, type) else [value]
         value = next((n[name] for n in map(namespace_of, owners) if name in n), MISSING)
+        if value is MISSING and _keeps_elsewhere(type(owner), name):
+            with suppress(Exception):
+                value = getattr(owner, name)
     return value
+
+
+def _keeps_elsewhere(kind: type, name: str) -> bool:
+    """Return whether assigning an attribute runs a library's code, as a property does."""
+    found = next((vars(each)[name] for each in kind.__mro__ if name in vars(each)), None)
+    runs_code = hasattr(type(found), "__set__") or objects.is_python(kind, "__setattr__")
+    return runs_code and not is_programs(kind.__module__) and not issubclass(kind, Trap)
 
 
 def is_programs(module: object) -> bool:
@@ -139,7 +150,7 @@ class Digester:
         if kind in (dict, MappingProxyType):
             return self._all(value), self._all(value.values())
         if kind in (set, frozenset):
-            return sorted(map(_hash, self._all(value)))
+            return sorted(map(_hash, self._all(sets.members_of(value))))
         if kind in (bytearray, pickle.PickleBuffer):
             return sha256(value if kind is bytearray else value.raw()).digest()
         if kind is CodeType:
@@ -246,9 +257,6 @@ def _reduce(value: Any, kind: type) -> Any:
 def _visible_state(value: Any, kind: type) -> list[object]:
     """Return the settings that a native object shows, and how far it has been read."""
     found: list[object] = []
-    if kind is GeneratorType:
-        frame = value.gi_frame
-        return [frame.f_lasti, *filter(is_constant, frame.f_locals.values())] if frame else []
     if issubclass(kind, io.IOBase):
         with suppress(OSError, ValueError):
             found += value.closed, value.readable() and value.tell()

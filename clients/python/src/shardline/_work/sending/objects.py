@@ -174,6 +174,10 @@ def _keep_attributes(value: Any) -> Reduced | None:
     base = next((each for each in kind.__mro__ if each in _CONTAINERS), None)
     if base and base is not kind and owner in (object, base) and not hasattr(kind, "__setstate__"):
         return _reduce_container(value, base)
+    if owner is object and is_python(kind, "__getattr__") and not hasattr(kind, "__setstate__"):
+        # Pickle would ask the empty copy for `__setstate__`, which may never end.
+        make, arguments, state, *rest = value.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+        return (make, arguments, (None, state), *rest, _set_both) if type(state) is dict else None
     if name_of(owner).startswith("pandas."):
         attributes = {name: each for name, each in attributes.items() if name[:1] != "_"}
     elif owner is object or (
@@ -206,7 +210,8 @@ def _reduce_container(value: Any, base: Any) -> Reduced:
     slots = slots if base is collections.defaultdict else slots[:-1]
     state = (
         list(base.__iter__(value) if base is list else base.items(value)),
-        None if vars(value) is value else dict(vars(value)),
+        vars(value) is value,
+        dict(dict.items(vars(value))),  # An ordered dict does not list what is set as attributes.
         {name: getattr(value, name) for name in slots if hasattr(value, name)},
     )
     return _empty, (base, type(value)), state, None, None, _fill_container
@@ -216,12 +221,14 @@ def _empty(base: Any, kind: type) -> object:
     return base.__new__(kind)
 
 
-def _fill_container(value: Any, state: tuple[Any, Any, dict[str, object]]) -> None:
-    items, attributes, slots = state
+def _fill_container(value: Any, state: tuple[Any, bool, Any, dict[str, object]]) -> None:
+    items, is_own_dict, attributes, slots = state
     base: Any = next(each for each in type(value).__mro__ if each in _CONTAINERS)
     for key, each in [(slice(None), items)] if base is list else items:
         base.__setitem__(value, key, each)
-    for name, each in {"__dict__": value if attributes is None else attributes, **slots}.items():
+    if is_own_dict:
+        dict.update(value, attributes)
+    for name, each in {"__dict__": value if is_own_dict else attributes, **slots}.items():
         object.__setattr__(value, name, each)
 
 
@@ -241,7 +248,10 @@ def _context_variable(name: str, default: dict[str, Any], value: list[object]) -
 
 
 def library_name(value: Any) -> tuple[str, str] | None:
-    """Return where a method of a global random generator is kept, such as `random.seed`."""
+    """Return where a library keeps NaN, or a method of its generator such as `random.seed`."""
+    if type(value) is float:
+        places = [(module, repr(value)) for module in ("math", "numpy")]
+        return next((each for each in places if any(e is value for e in _loaded(*each))), None)
     for module in "random", "numpy.random":
         name = getattr(value, "__name__", "")
         if type(name) is str and namespace_of(sys.modules.get(module)).get(name) is value:
@@ -274,14 +284,6 @@ def state_of_generator(generator: Any) -> object:
     if hasattr(generator, "manual_seed"):  # A tensor's pickle has its address.
         return bytes(generator.get_state().tolist())
     return pickle.dumps(generator)
-
-
-def has_own_order(value: Any) -> bool:
-    """Return whether value is a set that a child may order otherwise."""
-    if not issubclass(type(value), (set, frozenset)) or len(value) < 2:
-        return False
-    members = list(value)
-    return not {int, float}.issuperset(map(type, members)) or list(set(members)) != members
 
 
 @contextmanager

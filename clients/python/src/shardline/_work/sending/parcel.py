@@ -11,6 +11,7 @@ import functools
 import io
 import linecache
 import marshal
+import math
 import pickle
 import re
 import sys
@@ -27,13 +28,13 @@ from cloudpickle.cloudpickle import _decompose_typevar, _dynamic_class_reduce, _
 
 from ..._transport.lifecycle import Client
 from ...errors import Invalid
-from . import objects, program, receiver, reruns
+from . import objects, program, receiver, reruns, sets, tensors
+from .bytecode import uses_of
 from .caches import entries_of
 from .digests import (
     MISSING,
     SCALARS,
     Digester,
-    Place,
     changeable_entries,
     is_constant,
     is_programs,
@@ -41,8 +42,8 @@ from .digests import (
     value_at,
 )
 from .objects import Reduced, Unsendable
-from .program import is_module, namespace_of
-from .reach import IN_SETUP, Reach, cannot_change, name_of, reader_of
+from .program import MAIN, Place, is_module, name_of, namespace_of
+from .reach import IN_SETUP, Reach, cannot_change
 
 LARGE_BYTES = 32 << 10
 """Bytes and arrays that are larger become parts of their own."""
@@ -52,13 +53,12 @@ _HOOKS = "__hash__", "__setstate__", "__new__"
 _CREATION_HOOKS = "__prepare__", "__new__", "__init__"
 _FUNCTION_FACTS = "__qualname__", "__module__", "__doc__", "__kwdefaults__"
 # Their functions rebuild what is pickled, and use nothing of the program's.
-_HELPERS = {receiver.__name__, "cloudpickle.cloudpickle"}
+_HELPERS = {receiver.__name__, sets.__name__, tensors.__name__, "cloudpickle.cloudpickle"}
 _HEAP_TYPE = 1 << 9
 # An enum makes these itself as its members are added.
 _OF_ENUM = {"_hashable_values_", "_unhashable_values_", "_unhashable_values_map_", "_new_member_"}
 _TOKEN = "has the client's token, which is never stored; use a space, which gets the worker's"
-# Every variable that a parcel has held. A child keeps it until it is told that it has been deleted.
-_ever_copied: set[Place] = set()
+_CONSTRUCTORS = "__init__", "__new__", "__post_init__"
 
 
 class Options(NamedTuple):
@@ -108,8 +108,6 @@ class Parcel:
     def _manifest(self) -> bytes:
         reach, client = self.reach, self.options.client
         sources = reach.program.sources([*reach.imports, *reach.unloaded])
-        deleted = [e for e in _ever_copied.copy() - reach.made_by_setup if value_at(e) is MISSING]
-        _ever_copied.update(each for each in reach.copied if each[0] in reach.program.own)
         token = client.target.token if client else ""
         manifest = receiver.Manifest(
             {name: _compressed(source, token) for name, source in sources.items()},
@@ -118,8 +116,11 @@ class Parcel:
             {} if self.options.are_arguments else reruns.take_samples(reach.program),
             list(reach.imports),
             reach.program.plugins if self.options.uses_libraries else [],
-            {k: (v, type(value_at(k)) is FunctionType) for k, v in reach.left_out.items()},
-            sorted(deleted),
+            reach.program.folders,
+            reach.namespaces,
+            reach.copied,
+            reach.left_out,
+            reach.needed(),
             reach.constants,
             {place: tuple(each) for place, each in reach.expected.items()},
             self.pickler.lines,
@@ -155,7 +156,7 @@ class Fingerprint:
         digester = Digester()
         self._value, self._digest = parcel.value, digester.of(parcel.value)
         self._objects, self._variables = digester.parts(), {}
-        for place in parcel.reach.places:
+        for place in parcel.reach.places - parcel.reach.left_out.keys():
             self._variables[place] = digester.of(value_at(place), place)
             self._objects |= digester.parts()
 
@@ -189,6 +190,21 @@ class _Step:
         self.reduce = functools.partial(reduce, *arguments)
 
 
+class _NewNamespace(Exception):
+    """The program has one more namespace than was known, so pickling starts again."""
+
+
+def _detach(namespace: program.Namespace, file: str) -> None:
+    if program.detach(namespace, file):
+        raise _NewNamespace
+
+
+def _has_programs_variables(function: Any) -> bool:
+    """Code that a library has generated needs only the variables that it reads."""
+    code = function.__code__
+    return bool(uses_of(code).assigned) or program.is_own(MAIN, {"__file__": code.co_filename})
+
+
 def _call(function: Callable[..., object], *arguments: object) -> _Step:
     return _Step(lambda: (function, arguments))
 
@@ -209,20 +225,27 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.reach = Reach(self._program, parcel.uncopied)
         self.reach.uses_libraries = self._options.uses_libraries
         self.reach.is_setup = self._options.is_setup
+        self.reach.has_setup |= self._options.is_setup and parcel.value is not None
+        if not self._options.are_arguments:
+            self.reach.listed = set()
         self._token = self._options.client.target.token if self._options.client else ""
         self._held = after.held if after else {}
         # What it uses of earlier parcels, and the program could have changed since.
         self.borrowed: list[object] = []
         self._buffers: list[bytes | memoryview] = []
         self.lines: dict[str, dict[int, str]] = {}
-        self.cells: dict[int, tuple[CellType, CellType]] = (
-            dict(after.pickler.cells) if after else {}
-        )
+        self.cells: dict[int, tuple[CellType, CellType]] = {}
+        # The steps that stand for sets and for NaN, which pickle would otherwise handle by itself.
+        self.stand_ins: dict[int, tuple[object, _Step | None]] = {}
+        if after:
+            self.cells |= after.pickler.cells
+            self.stand_ins |= after.pickler.stand_ins
         self.views: dict[int, list[Any]] = (
             {key: list(each) for key, each in after.pickler.views.items()} if after else {}
         )
+        self._storages: dict[object, Any] = dict(after.pickler._storages) if after else {}
         self._done: set[Place] = set()
-        self._earlier = self.reach.places | self.reach.made_by_setup
+        self._earlier = self.reach.places.copy()
         # The variables that are being pickled, the innermost last. A closure's have no module.
         self._inside: list[Place] = []
         # The classes that are being pickled, each with the variables that its methods use.
@@ -244,6 +267,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             reach.reach_import(parcel.value.partition(":")[0])
         try:
             self.dump((parcel.value, _Step(self._rest)))
+        except _NewNamespace:
+            return False
         except Exception as error:
             if not self._leave_out(refusal := self._refusal(error)):
                 raise refusal from None
@@ -251,9 +276,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         memo = self.memo.copy() if reach.compared or reach.inside else {}
         known = len(parcel.compared), len(parcel.shared)
         parcel.compared |= {key: place for key, place in reach.compared.items() if key in memo}
-        parcel.shared |= {
-            k: objects.root(v[0]) for k, v in self.views.items() if objects.overlap(v)
-        }
+        addresses = {each._untyped_storage.data_ptr() for each in self._storages.values()}
+        for key, views in self.views.items():
+            whole = objects.root(views[0])
+            if objects.overlap(views) or (addresses and whole.ctypes.data in addresses):
+                parcel.shared[key] = whole
         if known != (len(parcel.compared), len(parcel.shared)):
             return False
         if any(type(reach.inside[key]) is object for key in reach.inside.keys() & memo.keys()):
@@ -261,15 +288,31 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 "a copy of a plain object() would not be the one that the function compares it "
                 "with, in setup= too; use an enum"
             )
+        self._check_identities()
         return True
 
+    def _check_identities(self) -> None:
+        """Refuse code that can tell a copy from the original."""
+        reach = self.reach
+        compared = {name for code, _ in reach.codes for name in uses_of(code).identities}
+        for value, step in self.stand_ins.values():
+            if step and type(value).__name__ in compared - {"float"}:
+                raise Invalid("the copy of a set is a subclass, in setup= too; use isinstance")
+        held = self.memo.copy() if "id" in reach.names else {}
+        for _, table in held.values():
+            if type(table) is dict and any(type(key) is int and key in held for key in table):
+                raise Invalid(f"a dict's keys are IDs, which copies lack; make it {IN_SETUP}")
+
     def _leave_out(self, refusal: Invalid) -> bool:
-        """A variable need not be pickled if it is a guess, a library's, or made by `setup`."""
+        """A guess or a library's variable need not be pickled, nor one that `setup` may make."""
         reach, uncopied = self.reach, self._parcel.uncopied
+        is_sure = reach.guessed.isdisjoint(self._inside)
+        names_of_setup = reach.names if reach.is_setup else reach.names_of_setup
         for place in reversed(self._inside):
             is_patch = place[0] not in ("", "builtins", *self._program.own)
-            is_needed = not (is_patch or place in reach.guessed or reach.is_made_by_setup(place))
-            if place not in uncopied and not is_needed:
+            may_be_made = reach.has_setup and place[0] in self._program.own
+            may_be_made &= is_sure or place[1] in names_of_setup
+            if place not in uncopied and (is_patch or may_be_made or place in reach.guessed):
                 uncopied[place] = str(refusal)
                 return True
         return False
@@ -282,7 +325,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _subject(self) -> str:
         if self._inside:
-            return repr(name_of(self._inside[-1]).lstrip("."))
+            return repr(name_of(self._inside[-1]))
         return "an argument" if self._options.are_arguments else "the function"
 
     def _rest(self) -> Reduced:
@@ -294,8 +337,6 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if self._fills:
             fills, self._fills = self._fills, []
             return receiver.first, (None, *fills, _Step(self._rest))
-        for module in self.reach.listed_modules():
-            self._last.append(_call(receiver.put_in_order, module, list(self._program.own[module])))
         return receiver.first, (self._last,)
 
     def _variables(self, places: list[Place]) -> list[_Step]:
@@ -309,7 +350,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if place in self._done or place in self._earlier or not self.reach.is_copied(place):
             return int, ()
         self._inside.append(place)
-        value = reader_of(place)()
+        value = value_at(place)
         if origin := self.reach.origin_of(place):
             self.reach.meet_name(value, origin)
             value = _call(receiver.imported, origin)
@@ -328,9 +369,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if kind is str and self._token and self._token in value:
             raise Invalid(f"{self._subject()} {_TOKEN}")
         if kind in SCALARS and (kind is not bytes or len(value) <= LARGE_BYTES):
-            return None
+            return self._stand_in(value) if kind is float and not math.isfinite(value) else None
         if found := self._held.get(id(value)):
-            if not cannot_change(value) or self._is_own(value):
+            if kind is not _Step and (not cannot_change(value) or self._is_own(value)):
                 self.borrowed.append(value)
             return "held", *found
         if place := self._parcel.compared.get(id(value)):
@@ -345,7 +386,21 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 return "buffer", len(self._buffers) - 1, is_writable
         elif kind is dict and _has_equal_keys(value):
             raise Unsendable("has keys that have become equal, which a copy would merge")
-        return None
+        return self._stand_in(value) if kind in sets.KINDS else None
+
+    def _stand_in(self, value: Any) -> object:
+        if id(value) not in self.stand_ins:
+            step = None
+            if type(value) is float:
+                place = objects.library_name(value)
+                step = _call(receiver.imported, place) if place else _call(float, repr(value))
+            elif sets.has_own_order(value):
+                step = _Step(sets.reduce, value, self._subject())
+            self.stand_ins[id(value)] = value, step
+        step = self.stand_ins[id(value)][1]
+        if id(step) in self._held and step:
+            self.borrowed.append(value)
+        return step and ("same", step)
 
     def _is_own(self, value: Any) -> bool:
         return isinstance(value, (type, FunctionType)) and is_programs(value.__module__)
@@ -372,15 +427,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _module(self, module: ModuleType) -> Any:
         name = namespace_of(module).get("__name__", "")
-        if sys.modules.get(name) is module:
-            self.reach.meet_name(module, (name,))
-            return import_module, (name,)
-        # Its functions are to have the copy's variables, and not a copy of their own.
-        if id(vars(module)) in self.globals_ref:
-            raise Unsendable(f"holds the module {name}, which is not in sys.modules")
-        self.globals_ref[id(vars(module))] = _call(vars, module)
-        self.reach.facts = None
-        return ModuleType, (name,), {k: v for k, v in vars(module).items() if k[:2] != "__"}
+        if sys.modules.get(name) is not module:
+            _detach(vars(module), str(vars(module).get("__file__", "")))
+            name = self._program.names[id(vars(module))]
+        self.reach.meet_name(module, (name,))
+        return receiver.module, (name,)
 
     def _definition(self, value: Any) -> Any:
         module, outermost = value.__module__, value.__qualname__.partition(".")[0]
@@ -418,7 +469,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _function(self, function: Any) -> Reduced:
         code, reach = function.__code__, self.reach
         home = self._program.names.get(id(function.__globals__))
-        reach.meet_code(code, function.__globals__)
+        if not home and _has_programs_variables(function):
+            _detach(function.__globals__, code.co_filename)
+        reach.meet_code(code, function.__globals__, self._trigger(function))
         reach.depend_on_function(function)
         self._note_lines(code)
         make, arguments, (attributes, facts), _, _, fill = self._dynamic_function_reduce(
@@ -442,6 +495,14 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 steps += self._variables(used)
         return make, arguments, steps, None, None, receiver.first
 
+    def _trigger(self, function: Any) -> str:
+        """Return the name that code must use to run it, or "" if it may run anyway."""
+        *owners, name = function.__qualname__.split(".")
+        if self._unfinished:
+            is_constructor = owners and name in _CONSTRUCTORS
+            return str(owners[-1] if is_constructor else "" if name[:2] == "__" else name)
+        return self._inside[-1][-1] if self._inside and self._inside[-1][0] else ""
+
     def _note_lines(self, code: CodeType) -> None:
         """Tracebacks and `inspect.getsource` need them."""
         lines = linecache.getlines(code.co_filename)[code.co_firstlineno - 1 : _last_line(code)]
@@ -454,7 +515,6 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _class(self, kind: Any, reduced: Reduced) -> Reduced:
         make, arguments, (attributes, slots), _, _, fill = reduced
         self.reach.depend_on_class(kind)
-        self.reach.note_sets(kind)
         hooks = [(base, "__init_subclass__") for base in kind.__mro__[1:]]
         hooks += [(meta, name) for meta in type(kind).__mro__ for name in _CREATION_HOOKS]
         hooks = [e for e in hooks if e[0].__module__ in self._program.own and e[1] in vars(e[0])]
@@ -464,6 +524,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._inside.append(("", kind.__name__))
             raise Unsendable("is an enum whose own code creates its members")
         steps: list[object] = []
+        if issubclass(kind, dict) and "__total__" in vars(kind):  # A TypedDict has its bases' keys.
+            bases = tuple(e for e in arguments[2] if typing.get_origin(e) is typing.Generic)
+            arguments = *arguments[:2], bases, *arguments[3:]
         if is_enum:
             members = {name: each.value for name, each in kind.__members__.items()}
             arguments = *arguments[:3], members, *arguments[4:]
@@ -504,6 +567,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             if kind is typing.TypeVar:  # Pickle would only name either.
                 return _make_typevar, _decompose_typevar(value)
             return kind, (value.__qualname__, value.__supertype__), vars(value)
+        if kind.__name__ == "TypeAliasType" and value.__module__ in self._program.own:
+            make = functools.partial(kind, type_params=value.__type_params__)
+            return make, (value.__name__, value.__value__)
         if id(value) in kinds.per_process:
             return objects.reduce(value)
         if client and issubclass(kind, Client):  # Its token must not be stored.
@@ -519,12 +585,18 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._generator(value)
         if issubclass(kind, kinds.arrays) and (reduced := self._array(value)):
             return reduced
+        if reduced := tensors.reduce(value, self._storages, self._parcel.shared):
+            return reduced
         self._last += objects.weakly_held(value)
         if not is_programs(kind.__module__):
             if program.is_marker(value) and (place := self._program.markers.get(id(value))):
                 return receiver.imported, (place,)
+            for name, each in namespace_of(value).items():  # A library may need a very `set`.
+                if type(each) in sets.KINDS and str(name)[:1] == "_":
+                    self.stand_ins.setdefault(id(each), (each, None))
             return objects.reduce(value)
-        self.reach.note_sets(value)
+        if isinstance(value, (set, frozenset)) and sets.has_own_order(value):
+            raise Unsendable("is a subclass of set, whose copy would have another order")
         is_unfinished = any(each in kind.__mro__ for each, _ in self._unfinished)
         has_hooks = is_unfinished and any(
             objects.is_python(kind, hook) for hook in _HOOKS if hook not in _generated(kind)

@@ -12,6 +12,7 @@ import traceback
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import cache, cached_property, lru_cache
+from importlib import import_module
 from importlib.machinery import EXTENSION_SUFFIXES, PathFinder
 from importlib.util import resolve_name
 from pathlib import Path
@@ -22,11 +23,16 @@ from . import text
 from .settings import KNOWN_LIBRARIES
 
 Namespace = dict[str, Any]
+Place = tuple[str, ...]
+"""The name of a namespace, and the attributes that lead from there to a value."""
 MAIN = "__main__"
 
 # A child has imported some of these before it reads its task.
 _LIBRARIES = {"shardline", "msgpack", "cloudpickle", "sitecustomize", *KNOWN_LIBRARIES}
 _STANDARD_FOLDER = os.path.dirname(os.__file__)
+# conda puts the modules that a library contributes here, such as RDKit's SA scorer.
+_SHARED_FOLDER = os.path.join(sys.prefix, "share", "")
+_SITES = {"site-packages", "dist-packages"}
 
 
 class Source(NamedTuple):
@@ -43,6 +49,9 @@ loaded: set[str] = set()
 """In a child, the modules that the program has run, whether or not they have been sent."""
 dependencies: set[str] = set()
 """In a child, those that the program has run and does not send, because a library imports them."""
+detached: dict[str, Any] = {}
+"""Holders of the program's namespaces that `sys.modules` lacks, as after `%run` or in cProfile."""
+_detached_files: dict[str, str] = {}
 # The text that each module was imported from, for as long as the module has that spec.
 _first_texts: dict[str, tuple[object, str]] = {}
 # The packages that count as the program's although they may be installed.
@@ -70,6 +79,31 @@ def adopt(module: str | None) -> None:
         _adopted.add(package)
         _is_own.cache_clear()
         _current = None
+    for frame, _ in _frames():
+        if frame.f_globals.get("__name__") == MAIN and frame.f_code.co_filename.endswith(".py"):
+            detach(frame.f_globals, frame.f_code.co_filename)
+
+
+def detach(namespace: Namespace, file: str) -> bool:
+    """Count a namespace as the program's if no module has it. Return whether that is new."""
+    name, claimed = f"<{id(namespace):x}>", str(namespace.get("__name__"))
+    is_known = any(vars(each) is namespace for each in detached.copy().values())
+    if is_known or namespace_of(sys.modules.get(claimed)) is namespace:
+        return False
+    (holder := _Plain()).__dict__ = namespace
+    detached[name], _detached_files[name] = holder, file
+    return True
+
+
+def module_named(name: str) -> Any:
+    """A child makes a detached namespace when it is first named."""
+    if name[0] != "<":
+        return import_module(name)
+    return detached.get(name) or detached.setdefault(name, ModuleType(name))
+
+
+def name_of(place: Place) -> str:
+    return ".".join(place[place[0] in (MAIN, "") or place[0][0] == "<" :])
 
 
 def adopt_caller() -> None:
@@ -101,7 +135,7 @@ class Program:
             for name, module in sys.modules.copy().items()
             for namespace in [namespace_of(module)]
             if name == MAIN or (namespace.get("__name__") == name and self._owns(name, namespace))
-        }
+        } | {name: vars(each) for name, each in detached.copy().items()}
 
     def _owns(self, name: str, namespace: Namespace) -> bool:
         return self._has_modules and is_own(name, namespace)
@@ -130,7 +164,10 @@ class Program:
         # A file may be edited while a script runs. A notebook may then update the module in place.
         spec = namespace.get("__spec__") or namespace.get("__loader__")
         if _first_texts.get(name, [self])[0] is not spec or "_ih" in self.own[MAIN]:
-            _first_texts[name] = spec, read_file(_location(namespace))
+            _first_texts[name] = (
+                spec,
+                read_file(_detached_files.get(name) or _location(namespace)),
+            )
         return _first_texts[name][1]
 
     def source_of(self, name: str) -> Source | None:
@@ -183,6 +220,15 @@ class Program:
         """The loaded modules that would be its own if no library imported them."""
         names = sys.modules.copy().keys() - self.own.keys()
         return sorted(name for name in names if name.partition(".")[0] in _imported_packages)
+
+    @cached_property
+    def folders(self) -> list[str]:
+        """The folders inside libraries that are on the import path, relative to `sys.prefix`."""
+        return [
+            os.path.relpath(each, sys.prefix)
+            for each in map(str, sys.path)
+            if each.startswith(_SHARED_FOLDER) or _SITES & set(each.split(os.sep)[:-1])
+        ]
 
     @cached_property
     def plugins(self) -> list[str]:
@@ -268,10 +314,10 @@ class _Plain:
     pass
 
 
-def running_lines() -> dict[tuple[str, str], int]:
+def running_lines(names: dict[int, str]) -> dict[tuple[str, str], int]:
     """Return the current line of each running function, by its module and its name."""
     return {
-        (frame.f_globals.get("__name__", ""), frame.f_code.co_name.replace("<module>", "")): line
+        (names.get(id(frame.f_globals), ""), frame.f_code.co_name.replace("<module>", "")): line
         for frame, line in _frames()
         if frame.f_code.co_filename == frame.f_globals.get("__file__")
     }
@@ -282,9 +328,9 @@ def _frames() -> Iterator[tuple[Any, int]]:
     yield from traceback.walk_stack(sys._getframe())
 
 
-def _counts() -> tuple[int, int]:
+def _counts() -> tuple[int, ...]:
     cells = getattr(sys.modules.get(MAIN), "__dict__", {}).get("_ih")
-    return len(sys.modules), len(cells) if type(cells) is list else 0
+    return len(sys.modules), len(detached), len(cells) if type(cells) is list else 0
 
 
 def read_file(path: str) -> str:
@@ -306,7 +352,7 @@ def _is_own(name: str, location: str) -> bool:
     home = namespace_of(sys.modules[MAIN]).get("__package__") if name == MAIN else name
     if str(home).partition(".")[0] in _adopted:
         return True
-    if package in _imported_packages:
+    if package in _imported_packages or location.startswith(_SHARED_FOLDER):
         return False
     root = location.removesuffix("/__init__.py")
     for _ in name.split("."):
@@ -317,7 +363,7 @@ def _is_own(name: str, location: str) -> bool:
     installed = _installed_in(root)
     if package in installed:
         return installed[package]
-    return not {"site-packages", "dist-packages"} & set(location.split(os.sep))
+    return not _SITES & set(location.split(os.sep))
 
 
 def _location(namespace: Namespace) -> str:
@@ -337,7 +383,7 @@ def _installed_in(folder: str) -> dict[str, bool]:
     It is if it is pure Python and came from a source folder or a repository. In site-packages only
     those are looked for, since all the others there are libraries.
     """
-    is_site = os.path.basename(folder) in ("site-packages", "dist-packages")
+    is_site = os.path.basename(folder) in _SITES
     found: dict[str, bool] = {}
     for mark in Path(folder).glob(f"*.dist-info/{'direct_url.json' if is_site else 'RECORD'}"):
         record, origin, installer = (

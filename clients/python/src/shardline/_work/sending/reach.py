@@ -1,7 +1,7 @@
 """Follows a function's code to the variables and the libraries that it may use.
 
-It errs towards too many. An attribute's name counts for every module that has been reached, and
-code that looks names up as it runs reaches all the variables that it could find.
+Each global variable that the code loads is copied. The others are traps in a child, so a guess at
+which of them the code might look up as it runs only decides between a copy and a refusal.
 """
 
 from __future__ import annotations
@@ -10,41 +10,44 @@ import builtins
 import copy
 import io
 import operator
+import re
 import sys
 from collections.abc import Callable, Iterator, Mapping
-from functools import partial
+from functools import lru_cache, partial
 from types import CodeType, FunctionType, MethodType
 from typing import Any, NamedTuple
 
 from ...errors import Invalid
-from . import changes, objects
+from . import changes, objects, sets
 from .bytecode import uses_of, words_in
-from .digests import (
-    MISSING,
-    SCALARS,
-    Digester,
+from .digests import MISSING, SCALARS, Digester, changeable_entries, contents, is_constant, value_at
+from .program import (
+    MAIN,
+    Namespace,
     Place,
-    changeable_entries,
-    contents,
-    is_constant,
-    is_programs,
-    value_at,
+    Program,
+    absolute,
+    detached,
+    is_module,
+    name_of,
+    namespace_of,
+    with_packages,
 )
-from .program import MAIN, Namespace, Program, absolute, is_module, namespace_of, with_packages
+from .traps import Absence, Listing, Trap, absence_of
 
 IN_SETUP = "in the function, or in setup="
 # Code with one of these names may look up the words of a text, any variable of a module that it
-# has, any of its own module, or any module at all.
+# has, any of its own module, or the classes that a pickle names.
 _READS_TEXT = {"eval", "exec", "execute", "from_formula", "get_type_hints", "query", "sql"}
 _READS_MODULES = {"__dict__", "attrgetter", "dir", "getattr", "getmembers", "hasattr", "vars"}
 _READS_GLOBALS = {"eval", "exec", "globals"}
-# With one of these libraries, code with one of these names may load a pickle, which names classes.
 _UNPICKLERS = {"cloudpickle", "dill", "joblib", "pickle", "torch"}
-_UNPICKLES = {"load", "loads"}
-_LISTS_MODULES = {"__dict__", "dir", "getmembers", "globals", "vars"}
-_FINDS_MODULES = {"__import__", "import_module"}
+_OF_NOTEBOOK = re.compile(r"_i*\d*|_+|_[dio]h|In|Out|exit|get_ipython|open|quit")
+_TABLES = dict, list, set, frozenset
+_MOST_MEMBERS_OF_A_DEFAULT = 1000
 # A child's modules have their own.
 _OF_IMPORT = {"__builtins__", "__cached__", "__loader__", "__name__", "__path__", "__spec__"}
+_OF_USE = {"__all__", "__getattr__", "__version__"}
 # Nothing changes these once their class has been created.
 _OF_CLASS = {"__annotations__", "__dataclass_params__", "__dict__", "__slotnames__", "__weakref__"}
 _WRAPPERS = {staticmethod: "__func__", classmethod: "__func__", MethodType: "__func__"}
@@ -57,10 +60,6 @@ class Expected(NamedTuple):
     digest: bytes
     calls: list[tuple[Any, Any]]
     """For a cached function, the arguments whose results the digest covers too."""
-
-
-def name_of(place: Place) -> str:
-    return ".".join(place[place[0] == MAIN :])
 
 
 def digest_of(digester: Digester, value: Any, place: Place, calls: list[Any]) -> bytes:
@@ -76,9 +75,9 @@ class Reach(Digester):
         # The reached variables that only a guess connects to the code.
         self.guessed: set[Place] = set()
         self.names: set[str] = set()
-        self.assigned: set[Place] = set()
-        self.functions: set[str] = set()
         self.packages: set[str] = set()
+        # The code that is sent, each with the name that other code must use for it to run.
+        self.codes: set[tuple[CodeType, str]] = set()
         # The own modules whose code is reached, and all modules that are reached as values.
         self._homes: set[str] = set()
         self._modules: set[str] = set()
@@ -86,12 +85,13 @@ class Reach(Digester):
         self._words: set[str] = set()
         self._globals: set[str] = set()
         self._attributes: set[tuple[str, str]] = set()
-        self._ordered: set[str] = set()
-        self._unordered: set[str] = set()
-        # What `setup` names, and what it assigns without reading it.
+        # The names of the variables that hold modules, each with the ID of its module's namespace.
+        self._aliases: set[tuple[str, int]] = set()
+        self.listed: set[str] = set()
         self.names_of_setup: set[str] = set()
-        self.made_by_setup: set[Place] = set()
-        self.uses_libraries, self.is_setup = True, False
+        # The variables that `setup` is likely to assign.
+        self._for_setup: set[Place] = set()
+        self.uses_libraries, self.is_setup, self.has_setup = True, False, False
         self._begin()
 
     def _begin(self) -> None:
@@ -100,8 +100,8 @@ class Reach(Digester):
         self.constants: dict[Place, object] = {}
         self.expected: dict[Place, Expected] = {}
         self.copied: list[Place] = []
-        # The guessed variables that cannot be pickled, which a child refuses if they are used.
-        self.left_out: dict[Place, str] = {}
+        self.left_out: dict[Place, Absence] = {}
+        self.namespaces: dict[str, Listing] = {}
         # The objects of the compared variables, and all that is inside those, by their IDs.
         self.compared: dict[int, Place] = {}
         self.inside: dict[int, object] = {}
@@ -118,6 +118,7 @@ class Reach(Digester):
         vars(later).update({k: v.copy() for k, v in vars(self).items() if type(v) is set})
         later._begin()
         later.places -= self.left_out.keys()
+        later._for_setup |= self.left_out.keys() if self.is_setup else set()
         later._uncopied, later.compared, later.inside = uncopied, self.compared.copy(), {}
         return later
 
@@ -136,23 +137,22 @@ class Reach(Digester):
                 self._classes.add(value)
         elif place[1:]:
             self.variable(place)
-        if not place[1:] and is_module(value) and place[0] in sys.modules:
+        if not place[1:] and is_module(value) and (place[0] in sys.modules or place[0] in detached):
             self._modules.add(place[0])
             self._import(place[0])
 
-    def meet_code(self, code: CodeType, namespace: Namespace) -> None:
+    def meet_code(self, code: CodeType, namespace: Namespace, trigger: str = "") -> None:
         home = self.program.names.get(id(namespace))
         if home is None and namespace.get("__name__") in sys.modules:
             self.packages.add(changes.package_of(namespace["__name__"]))
             return
+        self.codes.add((code, trigger))
         self._read_code(code, namespace.get("__package__"), home)
 
     def _read_code(self, code: CodeType, package: str | None, home: str | None) -> None:
         uses = uses_of(code)
         self.names |= uses.names
-        self.functions |= uses.functions
         self._words |= uses.words
-        self._ordered |= uses.ordered
         self._attributes |= uses.attributes
         self._globals.update(uses.variables)
         for module, taken in uses.imports:
@@ -162,22 +162,13 @@ class Reach(Digester):
                 self.reach_import(f"{whole}.{name}")
             if "*" in taken and whole in self.program.own:
                 self._guess(whole, self.program.own[whole])
-            if home == MAIN and module.startswith("."):
-                self.variable((MAIN, "__package__"))
+            if (home == MAIN or home in detached) and module.startswith("."):
+                self.variable((home, "__package__"))
         if home:
             self._homes.add(home)
             self._import(home)
-            self.assigned.update((home, name) for name in uses.assigned)
-            assigned: list[Place] = [(home, name) for name in sorted(uses.assigned)]
-            for place in assigned if self.is_setup else ():
-                if place[1] not in uses.variables:
-                    self.made_by_setup.add(place)
-                else:
-                    self.variable(place)
-            for owner, name in uses.stores if self.is_setup else ():
-                module = self.program.aliases(home).get(owner, "")
-                if module in self.program.own and (module, name) in self._uncopied:
-                    self.made_by_setup.add((module, name))
+            if self.is_setup:
+                self._for_setup.update((home, name) for name in uses.assigned)
             for place in self.variables_of(code, home):
                 self.variable(place)
             if "hash" in uses.variables and "hash" not in self.program.own[home]:
@@ -212,10 +203,14 @@ class Reach(Digester):
                 code = compile(source.text, source.path, "exec", dont_inherit=True)
             except SyntaxError:  # The function's own import will say so.
                 return
+            self.codes.add((code, ""))
             self._read_code(code, package, None)
 
     def _import(self, name: str) -> None:
-        if name != MAIN:
+        if name in detached:
+            self._homes.add(name)
+            self.variable((name, "__name__"))
+        elif name != MAIN:
             self.imports[name] = None
 
     def meet_object(self, value: Any) -> None:
@@ -223,9 +218,7 @@ class Reach(Digester):
         self.inside[id(value)] = value
         if kind is FunctionType:
             self.depend_on_function(value)
-            return
-        self.note_sets(value)
-        if isinstance(value, type) or kind is objects.CACHE:
+        elif isinstance(value, type) or kind is objects.CACHE:
             self.facts = None
         elif kind not in (tuple, list, dict, set):
             self._kinds.check_memory(value)
@@ -258,29 +251,15 @@ class Reach(Digester):
             self.facts = None
         if not all(map(cannot_change, held)):
             self.facts = None
-        for name, value in zip(function.__code__.co_freevars, cells, strict=True):
-            self.note_sets(value, name)
 
     def note_annotations(self, annotations: dict[str, object]) -> None:
         self._words.update(*(words_in(e) for e in annotations.values() if type(e) is str))
 
-    def note_sets(self, value: Any, name: str = "") -> None:
-        """Note the names under which sets are kept, as a variable, a key or an attribute."""
-        members = value if type(value) is dict else namespace_of(value)
-        if name and objects.has_own_order(value):
-            self._unordered.add(name)
-        elif not is_module(value) and not {set, frozenset}.isdisjoint(map(type, members.values())):
-            self._unordered.update(str(k) for k, v in members.items() if objects.has_own_order(v))
-
     # Variables.
 
     def variable(self, place: Place, *, is_guess: bool = False) -> None:
-        if place in self.made_by_setup and not self.is_setup:
-            return
         if not is_guess:
             self.guessed.discard(place)
-            if self.left_out.pop(place, None):
-                self.places.remove(place)
         if place not in self.places:
             self.places.add(place)
             self._unread.append(place)
@@ -289,15 +268,22 @@ class Reach(Digester):
 
     def is_copied(self, place: Place) -> bool:
         if len(place) == 2 and (place[0] in self.program.own or place[0] == "builtins"):
-            return not (place in self._uncopied and self.is_made_by_setup(place))
+            return not self._absence(place)
         # A library's function that the program has replaced. `setup` may be about to wrap it.
         return place not in self._uncopied and not self.is_setup and self._is_own(value_at(place))
 
     def _is_own(self, value: Any) -> bool:
         return type(value) is FunctionType and id(value.__globals__) in self.program.names
 
-    def is_made_by_setup(self, place: Place) -> bool:
-        return self.is_setup and place in self.assigned
+    def _absence(self, place: Place) -> Absence | None:
+        """A model that `setup` loads anyway would be dear to copy, and a default is not."""
+        value = self.program.own.get(place[0], {}).get(place[1])
+        if place in self._uncopied or isinstance(value, Trap):
+            return absence_of(value, self._uncopied.get(place, ""))
+        if place in self._for_setup and not self.is_setup and not _is_small(value):
+            refusal = f"{name_of(place)!r} has not been copied, and setup= has not assigned it"
+            return absence_of(value, f"{refusal}; let setup= make it in every case")
+        return None
 
     def follow(self) -> None:
         """Go on until nothing new is reached. The caller then pickles what is in `copied`."""
@@ -306,22 +292,29 @@ class Reach(Digester):
                 self._read(self._unread.pop())
             before = len(self._modules)
             self._look_up_names()
+            self._list_namespaces()
             if not self._unread and len(self._modules) == before:
                 return
 
     def _read(self, place: Place) -> None:
-        value = self.depend_on(reader_of(place))
+        own = self.program.own.get(place[0])
+        read = partial(value_at, place) if own is None else partial(own.get, place[1], MISSING)
+        if (value := self.depend_on(read)) is MISSING and own is not None:
+            return
         if self.is_copied(place):
             self._import(place[0])
         if type(value) is str:
             self._words.update(words_in(value[:100_000]))
-        if not callable(value) or (isinstance(value, type) and is_programs(value.__module__)):
-            self.note_sets(value, place[-1])
-        if place in self._uncopied and place in self.guessed:
-            self.left_out[place], self.facts = self._uncopied[place], None
+        if is_module(value):
+            self._aliases.add((place[-1], id(namespace_of(value))))
+        if own is not None and (absence := self._absence(place)):
+            self.left_out[place] = absence
+            self._import(place[0])
+            if place in self._uncopied:
+                self.facts = None
         elif self.is_copied(place) and value is not MISSING:
             self.copied.append(place)
-            if type(value) in (dict, list) and SCALARS.issuperset(map(type, _members(value))):
+            if type(value) in _TABLES and SCALARS.issuperset(map(type, _members(value))):
                 self.depend_on(partial(_has_members, value, _members(value)))
             elif not cannot_change(value):
                 self.facts = None
@@ -333,8 +326,7 @@ class Reach(Digester):
     def _may_send_text(self, place: Place) -> bool:
         """A library's text may be the key of a service that the function has nothing to do with."""
         package = changes.package_of(place[0])
-        is_plain = place[0] in self.program.own or package in sys.stdlib_module_names
-        return is_plain or package in self.packages
+        return package in sys.stdlib_module_names or package in self.packages
 
     def origin_of(self, place: Place) -> Place | None:
         """Return the library's variable that this one was imported from, if it still is that."""
@@ -365,66 +357,68 @@ class Reach(Digester):
         self.expected[place] = Expected(digest, calls)
 
     def _look_up_names(self) -> None:
-        own, names = self.program.own, self.names
-        if names & _FINDS_MODULES or ("sys", "modules") in self._attributes:
-            self._modules.update(own)
-        for module in list(self._modules):
-            namespace = namespace_of(sys.modules.get(module))
-            if module not in own:
-                self._look_in_library((module,), namespace)
-                continue
-            self.depend_on(partial(_has_size, namespace, len(namespace)))
-            self._import(module)
-            for name in sorted({"__all__", "__getattr__", *names} & namespace.keys() - _OF_IMPORT):
-                self.variable((module, name), is_guess=True)
-            if names & _READS_MODULES or module == MAIN:
-                self._guess(module, namespace)
-        for module in [name for name in own if self._words.issuperset(name.split("."))]:
-            self._import(module)  # A text may name it, as "dock:Model" does.
-            self.depend_on(partial(_has_size, own[module], len(own[module])))
-            for name in sorted(self._words & own[module].keys() - _OF_IMPORT):
-                self.variable((module, name), is_guess=True)
-        if self._may_unpickle():
-            for module in self.program.imported_by({MAIN, *self._homes}):
-                self._guess(
-                    module, [k for k, v in own[module].copy().items() if isinstance(v, type)]
-                )
-            for module in self.imports.keys() & own.keys():
-                self._guess(module, own[module])
+        self._guess_variables()
+        for module in self._modules - self.program.own.keys():
+            self._look_in_library((module,), namespace_of(sys.modules.get(module)))
         for kind in list(self._classes):
             for base in kind.__mro__[:-1]:
                 self._look_in_library((base.__module__, base.__qualname__), vars(base))
-        for home in list(self._homes):
-            if self._globals & _READS_GLOBALS:
-                self._guess(home, own[home].keys())
-            elif names & _READS_TEXT:
-                self._guess(home, self._words & own[home].keys())
+        if "argv" in self.names or "argparse" in self.packages:
+            self.constants["sys", "argv"] = arguments = list(sys.argv)
+            self.depend_on(lambda: sys.argv == arguments)
         found = changes.of(self.program)
         for change in found.stores if self.uses_libraries else ():
-            # A sent function that fills a library's cache does so in each process.
-            is_repeated = change.statement.function in self.functions
-            if not is_repeated and found.affects(change, self.packages):
+            if found.affects(change, self.packages):
                 place = change.place
-                while len(place) > 2 and value_at(place) is MISSING:  # It may be a property.
+                while len(place) > 2 and value_at(place) is MISSING:
                     place = place[:-1]
                 self.variable(place)
 
-    def _may_unpickle(self) -> bool:
-        if "read_pickle" in self.names:
-            return True
-        is_allowed = bool(self.packages & _UNPICKLERS) or "allow_pickle" in self._words
-        return is_allowed and bool(self.names & _UNPICKLES)
-
-    def listed_modules(self) -> list[str]:
-        """Return the own modules whose variables the code may go through, in their order."""
-        reached = self._modules | self._homes if self.names & _LISTS_MODULES else set()
-        return sorted(reached & self.program.own.keys())
+    def _guess_variables(self) -> None:
+        own, names, words = self.program.own, self.names, self._words
+        if "import_module" in names or ("sys", "modules") in self._attributes:
+            self._modules.update(own)
+        for module in sorted(self._modules & own.keys()):
+            self._import(module)
+            is_whole = names & _READS_MODULES or module == MAIN
+            self._guess(module, own[module] if is_whole else {"__all__", "__getattr__", *names})
+            # Native code would take a trap unseen, so what `module.name` names must be there.
+            for owner, name in self._attributes:
+                is_data = not isinstance(own[module].get(name, len), _DEFINITIONS)
+                if is_data and name not in _OF_IMPORT and (owner, id(own[module])) in self._aliases:
+                    self.variable((module, name))
+        for module in [name for name in own if words.issuperset(name.split("."))]:
+            self._guess(module, words)  # A text may name it, as "dock:Model" does.
+        for home in list(self._homes):
+            if self._globals & _READS_GLOBALS:
+                self._guess(home, own[home])
+            elif names & _READS_TEXT:
+                self._guess(home, words)
+        may_unpickle = self.packages & _UNPICKLERS or "allow_pickle" in words
+        if "read_pickle" in names or (may_unpickle and names & {"load", "loads"}):
+            for module in self.program.imported_by({MAIN, *self._homes}):
+                variables = own[module].copy()
+                self._guess(module, [k for k, v in variables.items() if isinstance(v, type)])
+            for module in self.imports.keys() & own.keys():
+                self._guess(module, own[module])
 
     def _guess(self, module: str, names: Any) -> None:
-        self.facts = None
-        for name in sorted(names):
-            if name[:2] != "__" and not (module == MAIN and _is_of_notebook(name)):
-                self.variable((module, name), is_guess=True)
+        namespace = self.program.own[module]
+        allowed = {*_users_names(tuple(namespace)), *_OF_USE, *self.names} - _OF_IMPORT
+        for name in sorted(namespace.keys() & names & allowed):
+            self.variable((module, name), is_guess=True)
+
+    def _list_namespaces(self) -> None:
+        modules = {each for name in self.imports for each in with_packages(name)} | self._homes
+        modules |= {MAIN} if self.uses_libraries else set()
+        for module in sorted((modules & self.program.own.keys()) - self.listed):
+            self.listed.add(module)
+            namespace = self.program.own[module]
+            variables = namespace.copy()
+            flags: Namespace = {k: v for k, v in variables.items() if v is None or type(v) is bool}
+            self.namespaces[module] = _users_names(tuple(variables)), flags
+            if self.uses_libraries and not self.is_setup:
+                self.depend_on(partial(_is_as_listed, namespace, list(variables), flags))
 
     def _look_in_library(self, owner: Place, namespace: Mapping[str, Any]) -> None:
         """Reach the submodules that the code names, and what the program has put there."""
@@ -445,14 +439,8 @@ class Reach(Digester):
 
     def check(self) -> None:
         """Refuse what the comparison in a child would not find."""
-        for name in sorted(self._unordered & self._ordered):
-            raise Invalid(
-                f"the set {name!r} has another order in each process, in setup= too; use "
-                f"sorted({name}), or keep it as a list"
-            )
-        for place, refusal in self.left_out.items() if self.names & _LISTS_MODULES else ():
-            if isinstance(value_at(place), type):  # A search for subclasses would pass over it.
-                raise Invalid(refusal)
+        for place in () if self.has_setup else self.needed():
+            raise Invalid(self.left_out[place].refusal)
         if "__subclasses__" in self.names:
             raise Invalid(
                 "__subclasses__() would miss the classes that a child has not made, in setup= too; "
@@ -463,7 +451,8 @@ class Reach(Digester):
             if self.is_setup or not (touching := found.touching(place)):
                 continue
             self.facts = None
-            for _ in found.only_in_program(touching, self.functions):
+            sent = {code.co_name for code, _ in self._running()}
+            for _ in found.that_ran([e for e in touching if e.statement.function not in sent]):
                 raise Invalid(
                     f"the program may have changed {name_of(place)!r}, which a child can neither "
                     "copy nor compare; set it up in setup= too"
@@ -474,7 +463,7 @@ class Reach(Digester):
             if self.uses_libraries and not self.is_setup
             if found.affects(each, self.packages) and self._misses(each)
         ]
-        for change in found.only_in_program(setters, self.functions):
+        for change in found.that_ran(setters):
             raise Invalid(
                 f"the program calls {'.'.join(change.statement.names)}(), whose effect does not "
                 "reach a child; call it in setup= too"
@@ -482,11 +471,23 @@ class Reach(Digester):
         if setters:  # One of them may yet run.
             self.facts = None
 
+    def needed(self) -> list[Place]:
+        """Return the variables that the code surely uses, and that only `setup` can give it."""
+        return sorted(self.left_out.keys() - self.guessed)
+
+    def _running(self) -> set[tuple[CodeType, str]]:
+        """A function that is sent need not run, as the constructor of a copied object does not."""
+        names, waiting = {""}, set(self.codes)
+        while due := {each for each in waiting if each[1] in names}:
+            names.update(*(uses_of(code).names for code, _ in due))
+            waiting -= due
+        return self.codes - waiting
+
     def _misses(self, setter: changes.Change) -> bool:
         """Return whether the sent code neither repeats a setter nor does without it."""
         name = setter.statement.names[-1]
         if setter.package != "duckdb":
-            return name not in self.names
+            return all(name not in uses_of(code).names for code, _ in self._running())
         aliases = {"duckdb"} | {
             alias
             for home in self._homes
@@ -502,20 +503,20 @@ def _has_size(namespace: Mapping[str, Any], size: int) -> bool:
     return len(namespace) == size
 
 
+def _is_as_listed(namespace: Namespace, names: list[str], flags: Namespace) -> bool:
+    has_flags = all(map(operator.is_, map(namespace.get, flags), flags.values()))
+    return has_flags and list(namespace) == names
+
+
 def _members(table: Any) -> list[object]:
+    if type(table) in sets.KINDS:
+        return sets.members_of(table)
     return [*table, *table.values()] if type(table) is dict else list(table)
 
 
 def _has_members(table: Any, members: list[object]) -> bool:
     now = _members(table)
     return len(now) == len(members) and all(map(operator.is_, now, members))
-
-
-def reader_of(place: Place) -> Callable[[], object]:
-    module = sys.modules.get(place[0])
-    if len(place) == 2 and is_module(module):
-        return partial(namespace_of(module).get, place[1], MISSING)
-    return partial(value_at, place)
 
 
 def cannot_change(value: Any) -> bool:
@@ -526,7 +527,20 @@ def cannot_change(value: Any) -> bool:
 _DEFINITIONS = type, FunctionType, type(len)
 
 
-def _is_of_notebook(name: str) -> bool:
-    """IPython keeps its history and its helpers among the user's variables."""
-    is_hidden = name[:1] == "_" or name in ("In", "Out", "exit", "get_ipython", "open", "quit")
-    return is_hidden and "_ih" in vars(sys.modules[MAIN])
+def _is_small(value: object) -> bool:
+    found: list[Any] = [value]
+    for each in found:
+        if type(each) in (*_TABLES, tuple):
+            if len(found) + len(each) > _MOST_MEMBERS_OF_A_DEFAULT:
+                return False
+            found += _members(each)
+        elif not cannot_change(each):
+            return False
+    return True
+
+
+@lru_cache(256)
+def _users_names(names: tuple[str, ...]) -> list[str]:
+    """Python keeps its own variables among the user's, and so does IPython."""
+    plain = [each for each in names if type(each) is str and not each[:2] == "__" == each[-2:]]
+    return [each for each in plain if not _OF_NOTEBOOK.fullmatch(each)] if "_ih" in names else plain

@@ -6,6 +6,7 @@ import functools
 import io
 import linecache
 import marshal
+import os
 import pickle
 import sys
 import zlib
@@ -14,16 +15,16 @@ from contextlib import suppress
 from functools import cached_property, lru_cache, partial
 from importlib import import_module
 from types import ModuleType
-from typing import Any, NamedTuple, NoReturn
+from typing import Any, NamedTuple
 
 from ..._transport.lifecycle import Client
 from .. import refusals
 from ..imports import after_import
 from ..job import NeedsNewChild, WorkJob
-from . import objects, program, reruns, settings
-from .digests import MISSING, Digester, Place, value_at
-from .program import MAIN, Source
-from .reach import digest_of, name_of
+from . import objects, program, reruns, settings, traps
+from .digests import MISSING, Digester, value_at
+from .program import MAIN, Place, Source, name_of
+from .reach import digest_of
 
 HASH_SAMPLE = "shardline"
 _DRAWN = (
@@ -35,9 +36,8 @@ _DRAWN = (
 _constants: dict[Place, object] = {}
 # The digests of the variables that have been found equal to the program's.
 _equal: dict[Place, bytes] = {}
-# The ID of the value that a parcel has last given each variable.
-_assigned: dict[Place, int] = {}
-_left_out: dict[Place, str] = {}
+in_use: list[tuple[Manifest, Sequence[Any]]] = []
+"""The settings, `setup`, the function and its arguments, as far as there are any."""
 # Random generators by their IDs, each with its first state and the name of what holds it.
 watched: dict[int, tuple[object, object, str]] = {}
 
@@ -53,10 +53,12 @@ class Manifest(NamedTuple):
     imports: list[str]
     plugins: list[str]
     """A worker may lack these."""
-    left_out: dict[Place, tuple[str, bool]]
-    """For each variable that may be used but is not here: its refusal, and if it is a function."""
-    deleted: list[Place]
-    """The variables that an earlier parcel has held, and that the program no longer has."""
+    folders: list[str]
+    namespaces: dict[str, traps.Listing]
+    copied: list[Place]
+    left_out: dict[Place, traps.Absence]
+    needed: list[Place]
+    """Those of `left_out` that `setup` must make."""
     constants: dict[Place, object]
     expected: dict[Place, Any]
     lines: dict[str, dict[int, str]]
@@ -69,7 +71,7 @@ class Arrival:
     """One parcel in a child. Call `prepare` before `open`."""
 
     def __init__(self, parts: Sequence[Any]) -> None:
-        self._parts = parts
+        self.parts = parts
         self.manifest = _read_manifest(bytes(parts[0]))
 
     def prepare(self) -> None:
@@ -84,19 +86,14 @@ class Arrival:
         program.loaded.update(manifest.loaded)
         program.dependencies.update(manifest.dependencies)
         reruns.samples.update(manifest.samples)
+        for folder in manifest.folders:
+            if (path := os.path.normpath(os.path.join(sys.prefix, folder))) not in sys.path:
+                sys.path.append(path)
         for name in manifest.imports:
             if name not in sys.modules:
                 import_module(name)
         for name in manifest.plugins:
             _import_plugin(name)
-        for place in *manifest.deleted, *manifest.left_out:
-            if _assigned.pop(place, None) == id(value_at(place)):  # `setup` has not replaced it.
-                del namespace(place[0])[place[1]]
-        for place, (refusal, is_function) in manifest.left_out.items():
-            _left_out[place], variables = refusal, namespace(place[0])
-            variables.setdefault("__getattr__", partial(_refuse_left_out, place[0]))
-            if is_function and place[1] not in variables:  # A search for functions must find it.
-                assign(place, _refusing(refusal), None)
         for place, value in manifest.constants.items():
             if _constants.get(place, MISSING) is not value:
                 _set_constant(place, value)
@@ -108,9 +105,15 @@ class Arrival:
 
     def open(self, *earlier: Arrival) -> Any:
         """Return a new copy of the value. earlier are the parcels that this one goes on from."""
-        self._reader = _Reader(self._parts, earlier)
+        self._reader = _Reader(self.parts, earlier)
         value, self._weakly_held = self._reader.load()  # They live as long as this does.
         return value
+
+    def check_needs(self) -> None:
+        """Refuse if `setup` has not made a variable that could not be copied."""
+        for place in self.manifest.needed:
+            if isinstance(value := value_at(place), traps.Trap):
+                refusals.refuse(type(value).absence.refusal)
 
     @cached_property
     def memo(self) -> dict[int, Any]:
@@ -134,6 +137,18 @@ class Arrival:
         return found
 
 
+def use(*arrivals: Arrival) -> None:
+    """Make traps of the variables that none of these prepared parcels has. The last is newest."""
+    manifests = [each.manifest for each in arrivals]
+    if manifests != [manifest for manifest, _ in in_use]:
+        traps.lay(
+            {k: v for each in manifests for k, v in each.namespaces.items()},
+            {place for each in manifests for place in each.copied},
+            {k: v for each in manifests for k, v in each.left_out.items()},
+        )
+    in_use[:] = [(each.manifest, each.parts) for each in arrivals]
+
+
 @functools.cache
 def _import_plugin(name: str) -> None:
     with suppress(ImportError):
@@ -148,16 +163,6 @@ def _difference(place: Place, value: object) -> str:
         f"{name} would have another value in a child; change it in setup= too, or pass the value "
         "in another variable"
     )
-
-
-def _refusing(refusal: str) -> Callable[..., NoReturn]:
-    return lambda *_, **__: refusals.refuse(refusal)
-
-
-def _refuse_left_out(module: str, name: str) -> NoReturn:
-    if refusal := _left_out.get((module, name)):
-        refusals.refuse(refusal)
-    raise AttributeError(f"module {module!r} has no attribute {name!r}")
 
 
 @lru_cache(64)
@@ -204,6 +209,8 @@ class _Reader(pickle.Unpickler):
         match reference:
             case "held", depth, index:
                 return self._earlier[depth].memo[index]
+            case "same", value:
+                return value
             case "buffer", index, is_writable:
                 return (bytearray if is_writable else bytes)(self._buffers[index])
         return value_at(reference[1:])
@@ -236,7 +243,8 @@ def check_generators() -> None:
 def forget() -> None:
     """Let go of the program's objects, at the end of the process."""
     sys.modules[MAIN] = ModuleType(MAIN)
-    watched.clear()
+    for each in watched, in_use, program.detached:
+        each.clear()
 
 
 # Parcels name the following functions.
@@ -251,15 +259,19 @@ def first(value: object, *_: object) -> object:
     return value
 
 
-def namespace(module: str) -> dict[str, Any]:
-    return vars(import_module(module))
+def module(name: str) -> object:
+    return program.module_named(name)
+
+
+def namespace(name: str) -> dict[str, Any]:
+    return vars(module(name))
 
 
 def assign(place: Place, value: object, _: object) -> None:
     if place[2:]:
         setattr(value_at(place[:-1]), place[-1], value)
-    else:
-        namespace(place[0])[place[1]], _assigned[place] = value, id(value)
+    elif place not in traps.of_setup:
+        namespace(place[0])[place[1]] = value
     _constants.pop(place, None)
     _equal.pop(place, None)
 
@@ -290,13 +302,6 @@ def keep_only(kind: type, names: list[str]) -> None:
 def fill_members(kind: Any, attributes: dict[str, dict[str, object]]) -> None:
     for name, each in attributes.items():
         vars(kind[name]).update(each)
-
-
-def put_in_order(module: str, names: list[str]) -> None:
-    variables = namespace(module)
-    for name in names:
-        if name in variables:
-            variables[name] = variables.pop(name)
 
 
 def cached(function: Callable[..., object], options: Any, known: list[object]) -> object:

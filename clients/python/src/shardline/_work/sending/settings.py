@@ -26,6 +26,7 @@ _PAIRS = {
         ("get_int_max_str_digits", "set_int_max_str_digits"),
     ],
     "csv": [("field_size_limit", "field_size_limit")],
+    "logging": [("getLogRecordFactory", "setLogRecordFactory")],
     "socket": [("getdefaulttimeout", "setdefaulttimeout")],
     "numpy": [("geterrcall", "seterrcall")],
     "rdkit.Chem": [
@@ -39,11 +40,14 @@ _PAIRS = {
         ("get_num_threads", "set_num_threads"),
         ("get_float32_matmul_precision", "set_float32_matmul_precision"),
         ("are_deterministic_algorithms_enabled", "use_deterministic_algorithms"),
+        ("is_anomaly_enabled", "set_anomaly_enabled"),
     ],
 }
 _LOCALE_CATEGORIES = "LC_CTYPE", "LC_COLLATE", "LC_TIME", "LC_MONETARY", "LC_MESSAGES", "LC_NUMERIC"
 
 _pandas_options: dict[str, Any] = {}
+# In a child, the handlers that each logger has got from the program.
+_given_handlers: dict[str, list[Any]] = {}
 
 
 def of_libraries() -> dict[str, object]:
@@ -146,8 +150,15 @@ def _set_matplotlib(matplotlib: Any, value: Any) -> None:
     dict.update(matplotlib.rcParams, value)
 
 
-def _set_torch(torch: Any, value: str) -> None:
-    torch.set_default_dtype(getattr(torch, value.removeprefix("torch.")))
+def _get_torch(torch: Any) -> tuple[str, str]:
+    context = getattr(getattr(torch, "_GLOBAL_DEVICE_CONTEXT", None), "device_context", None)
+    return str(torch.get_default_dtype()), str(getattr(context, "device", "cpu"))
+
+
+def _set_torch(torch: Any, value: tuple[str, str]) -> None:
+    torch.set_default_dtype(getattr(torch, value[0].removeprefix("torch.")))
+    if value[1] != _get_torch(torch)[1]:  # Once a device is set, every call of PyTorch is slower.
+        torch.set_default_device(value[1])
 
 
 def _set_rdkit_logs(rdkit: Any, value: str) -> None:
@@ -195,45 +206,51 @@ def _set_filters(warnings: Any, value: list[tuple[Any, ...]]) -> None:
 
 
 def _get_logging(logging: Any) -> object:
-    """Return the loggers' levels, and their handlers that write to a file or the terminal."""
+    """Return the loggers' settings, and their handlers that write to a file or the terminal."""
 
-    def destination(handler: Any) -> object:
+    def target(handler: Any) -> object:
         if isinstance(handler, logging.FileHandler):
             return handler.baseFilename
         stream = getattr(handler, "stream", None)
         return 1 if stream is sys.stdout else 2 if stream is sys.stderr else None
 
-    loggers = {"": logging.root, **logging.root.manager.loggerDict}
-    return logging.root.manager.disable, {
+    loggers = {
         name: (
-            {each: getattr(logger, each) for each in ("level", "propagate", "disabled")},
-            [
-                (to, each.level, each.formatter)
-                for each in logger.handlers
-                if (to := destination(each))
-            ],
+            (each.level, each.propagate, each.disabled, each.filters[:]),
+            [(to, h.level, h.formatter, h.filters[:]) for h in each.handlers if (to := target(h))],
         )
-        for name, logger in loggers.items()
-        if type(logger) in (logging.Logger, logging.RootLogger)
-        and (logger.level or logger.handlers or logger.disabled)
+        for name, each in {"": logging.root, **logging.root.manager.loggerDict}.items()
+        if type(each) in (logging.Logger, logging.RootLogger)
+        and (each.level or each.handlers or each.disabled or each.filters)
     }
+    return logging.root.manager.disable, logging._levelToName.copy(), loggers
 
 
 def _set_logging(logging: Any, value: Any) -> None:
     logging.disable(value[0])
-    for name, (attributes, handlers) in value[1].items():
+    for each in value[1].items():
+        logging.addLevelName(*each)
+    chosen = dict.fromkeys(_given_handlers, ((0, True, False, []), [])) | value[2]
+    for name, ((level, propagates, is_disabled, filters), handlers) in chosen.items():
         logger = logging.getLogger(name)
-        vars(logger).update(attributes)
-        logger.setLevel(logger.level)  # This clears the loggers' caches.
-        for to, level, formatter in () if logger.handlers else handlers:
-            if isinstance(to, int):
-                handler = logging.StreamHandler(sys.stdout if to == 1 else sys.stderr)
-            elif os.access(to if os.path.exists(to) else os.path.dirname(to), os.W_OK):
-                handler = logging.FileHandler(to, delay=True)
-            else:  # The file is on another machine.
-                handler = logging.StreamHandler()
-            handler.level, handler.formatter = level, formatter
-            logger.addHandler(handler)
+        logger.propagate, logger.disabled, logger.filters = propagates, is_disabled, filters[:]
+        logger.setLevel(level)
+        for each in _given_handlers.pop(name, ()):
+            logger.removeHandler(each)
+            each.close()
+        _given_handlers[name] = [] if logger.handlers else [_handler(logging, *e) for e in handlers]
+        logger.handlers += _given_handlers[name]
+
+
+def _handler(logging: Any, to: int | str, *facts: object) -> object:
+    if isinstance(to, int):
+        handler = logging.StreamHandler(sys.stdout if to == 1 else sys.stderr)
+    elif os.access(to if os.path.exists(to) else os.path.dirname(to), os.W_OK):
+        handler = logging.FileHandler(to, delay=True)
+    else:  # The file is on another machine.
+        handler = logging.StreamHandler()
+    handler.level, handler.formatter, handler.filters = facts
+    return handler
 
 
 _OTHERS: dict[str, tuple[Callable[[Any], object], Callable[..., None]]] = {
@@ -243,7 +260,7 @@ _OTHERS: dict[str, tuple[Callable[[Any], object], Callable[..., None]]] = {
     "sklearn": (lambda m: m.get_config(), _set_sklearn),
     "mpmath": (lambda m: (m.mp.prec, m.mp.pretty), _set_mpmath),
     "matplotlib": (_get_matplotlib, _set_matplotlib),
-    "torch": (lambda m: str(m.get_default_dtype()), _set_torch),
+    "torch": (_get_torch, _set_torch),
     "rdkit": (lambda m: m.rdBase.LogStatus(), _set_rdkit_logs),
     "_locale": (_get_locale, _set_locale),
     "warnings": (_get_filters, _set_filters),

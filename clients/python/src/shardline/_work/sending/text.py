@@ -10,7 +10,7 @@ import warnings
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import cached_property, lru_cache
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 # Two threads that parse at once get a SystemError in Python 3.11, and mix up the warning filters.
 _parsing = threading.RLock()
@@ -46,9 +46,7 @@ class Text:
 
     def __init__(self, source: str) -> None:
         try:
-            with _parsing, warnings.catch_warnings():
-                warnings.simplefilter("ignore")  # Python has warned of this text before.
-                self._tree = ast.parse(source)
+            self._tree = compile_again(source, ast.PyCF_ONLY_AST)
         except (SyntaxError, ValueError):  # Such a cell has not run.
             self._tree = ast.Module([], [])
         self.statements: list[Statement] = []
@@ -56,17 +54,18 @@ class Text:
         self.aliases: dict[str, str] = {}
         # For each function, and "" for the rest: the names that it has, and their first lines.
         self.mentions: dict[str, list[tuple[str, int]]] = defaultdict(list)
-        unread: list[tuple[ast.AST, str, int]] = [(self._tree, "", 0)]
+        unread: list[tuple[ast.AST, str, int, set[str]]] = [(self._tree, "", 0, set())]
         while unread:
-            node, function, loop = unread.pop()
+            node, function, loop, local = unread.pop()
             line = loop or getattr(node, "lineno", 0)
             self._note_names(node, function, line)
-            self.statements += (Statement(*each, function, line) for each in _changes(node))
+            found = (each for each in _changes(node) if each[1][0] not in local)
+            self.statements += (Statement(*each, function, line) for each in found)
             if isinstance(node, (ast.For, ast.AsyncFor, ast.While)):
                 loop = line
             if isinstance(node, _FUNCTIONS):
-                function = node.name
-            unread += [(child, function, loop) for child in ast.iter_child_nodes(node)]
+                function, local = node.name, local | _local_names(node)
+            unread += [(child, function, loop, local) for child in ast.iter_child_nodes(node)]
 
     def _note_names(self, node: ast.AST, function: str, line: int) -> None:
         match node:
@@ -94,9 +93,24 @@ class Text:
         ]
 
 
+def compile_again(source: str, flags: int = 0) -> Any:
+    with _parsing, warnings.catch_warnings():
+        warnings.simplefilter("ignore")  # Python has warned of this text before.
+        return compile(source, "", "exec", flags, dont_inherit=True)
+
+
 @lru_cache(4096)
 def read(source: str) -> Text:
     return Text(source)
+
+
+def _local_names(function: ast.FunctionDef | ast.AsyncFunctionDef) -> set[str]:
+    """Return its parameters and the variables that it assigns, but none that it imports."""
+    nodes = [e for part in (function.args, *function.body) for e in _outside_scopes(part)]
+    names = {e.id for e in nodes if isinstance(e, ast.Name) and isinstance(e.ctx, ast.Store)}
+    names |= {e.arg for e in nodes if isinstance(e, ast.arg)}
+    names -= {e.asname or e.name.partition(".")[0] for e in nodes if isinstance(e, ast.alias)}
+    return names.difference(*(e.names for e in nodes if isinstance(e, ast.Global)))
 
 
 def _asks_for_main(node: ast.AST) -> bool:
