@@ -2,37 +2,41 @@
  *
  * The job's shard is a log. A job has at most two claims: its holder, and a copy that began later from the job's save.
  * Each run works at its own speed, saves twice as large values, puts one value as a result, and may then finish, fail
- * or be released. A claim may run out at any time, and its run goes on without knowing. Saves arrive late, twice and out
- * of order. The leader's choice of a straggler is only in its memory, and may be logged long afterwards, by a deposed leader's entry.
+ * or be released. A state may have the bytes of the one before. A claim may run out at any time, and its run goes on without
+ * knowing. Saves arrive late, twice and out of order, and a run's second may come from a process whose serials are too low.
+ * The leader's choice of a straggler is only in its memory, and may be logged long afterwards, by a deposed leader's entry.
  *
  * The rules:
- *   1. Only the youngest claim in force may save, and only with a higher serial than it has used.
- *   2. A copy that ends after it has saved takes the holder with it, since the holder does not descend from that save.
- *   3. The entry that accepts a save dooms the one before. The entry that ends the job dooms the last one, and ends both claims.
- *   4. A job is handed back, parked or counted for its group only when its last claim ends.
- *   5. A copy may be made to yield. Until it has saved, its holder may then save too, which ends the copy.
- *   6. A new copy may replace the present one. If that has saved, it becomes the holder. A worker that holds the job
- *      and gets its new copy keeps only that.
+ *   1. A save is stored if its run descends from the stored state. Otherwise that run's claim ends, at no cost.
+ *   2. So a holder's save ends its copy, and a copy's save overtakes the holder, which stays and may still finish first.
+ *      Beside another run, or once it is overtaken, a run's save of the stored bytes is confirmed and changes nothing.
+ *   3. A serial that is not above the claim's last is refused, unless it repeats that save. The sender then picks a higher one.
+ *   4. The entry that accepts a save dooms the one before. The entry that ends the job dooms the last one, and ends both claims.
+ *   5. A job is handed back or counted for its group only when its last claim ends. Its last try parks it, and ends both claims.
+ *   6. A new copy replaces the present one. It replaces the holder instead only if the present one has overtaken that.
  *   7. A run may read its state at any time after its claim. If a copy has replaced that, the read ends the claim, at no cost.
+ *   8. A copy's ending costs nothing. After many, the shard may give up a silent holder, which is that holder's failure.
  *
- * Checked: the stored state never goes back, is whole, and is at least every confirmed one. The run that may save can always
- * read the state that it began from. The job counts once, for its group too, with only the winner's value. No value outlives the
- * job. Neither a copy's ending nor a replaced state costs a try, and a job is parked for losses only if it has not advanced between them.
+ * Checked: the stored state never goes back, is whole, and is at least every confirmed one. A run that descends from it can always
+ * read it. No choice of a leader ends such a holder. The job counts once, for its group too, with only the winner's value. No value
+ * outlives the job. Neither a copy's ending nor a replaced state costs a try, and a job is parked for losses only if it has
+ * not advanced between them. Every save that arrives has a step that answers it, so none waits for another run.
  *
  * Broken variants (define one):
- *   ANY_CLAIM_SAVES  a holder may save beside its copy
+ *   ANY_CLAIM_SAVES  an overtaken holder may save
  *   UNFENCED         a run may save after it has lost its claim
  *   NO_SERIAL        a run's saves are stored in the order of their arrival
- *   HOLDER_STAYS     rule 2 is dropped
+ *   CONFIRMS_LOW     any low serial is taken for a repeat
+ *   FORGETS_SAVER    a holder is no longer overtaken once its copy has ended
+ *   COPY_STAYS       a holder's save does not end its copy
+ *   OUSTS_ANY        a new copy may replace a holder that is not overtaken
+ *   STARTS_OVER      the state is dropped before the last try
  *   EARLY_SAVE       a save is sent before its pieces are stored
  *   LOSER_STAYS      a finish ends only its own claim
  *   STALE_CHOICE     a copy is logged without checking that the chosen claim is still the holder
  *   EARLY_HAND_BACK  the holder's ending hands the job back although its copy runs
  *   COPY_CHARGED     a copy's failure costs a try
  *   LOSSES_STAY      a save does not clear the job's losses
- *   YIELDS_LATE      a copy yields even after it has saved
- *   YIELDER_STAYS    a holder's save does not end the copy that yields
- *   SAVER_REPLACED   a copy that has saved is replaced like any other, and its holder stays
  *   LATE_RUN_FAILS   rule 7 is dropped, so a run that finds its state replaced fails
  */
 #ifndef RUNS
@@ -50,20 +54,20 @@ mtype = { waiting, claimed, parked, done };
 mtype job = waiting;
 byte holder = NONE, copy = NONE, saved = NONE, runs, failures, losses, chosen = NONE;
 byte used[RUNS];
-bool yields;
+bool overtaken;
 bool exists[RUNS * SAVES], has_result_value[RUNS];
 byte results, group_reports;
 
 /* The runs. `at` is a run's true progress, which the shard never sees. */
 byte at[RUNS], made[RUNS], base[RUNS] = NONE, state_at[RUNS * SAVES];
-bool sent[RUNS * SAVES], is_over[RUNS];
+bool sent[RUNS * SAVES], is_over[RUNS], is_low[RUNS];
 
 /* What the checks remember. */
 byte confirmed, holders_failures, losses_in_a_row;
 
 #define STORED (saved == NONE -> 0 : state_at[saved])
-#define YOUNGEST (copy == NONE -> holder : copy)
 #define IN_FORCE(r) (holder == (r) || copy == (r))
+#define IS_OVERTAKEN(r) (holder == (r) && overtaken)
 
 inline begin_run(role) {
   role = runs; runs++;
@@ -79,17 +83,30 @@ inline end_claim(r) {
   base[r] = NONE;
 #ifndef UNFENCED
   /* Nothing that this run does or has sent can take effect any more, so forgetting it keeps the search small. */
-  at[r] = 0; made[r] = 0; used[r] = 0; is_over[r] = true; sent[VALUE(r, 0)] = false; sent[VALUE(r, 1)] = false;
+  at[r] = 0; made[r] = 0; used[r] = 0; is_low[r] = false; is_over[r] = true; sent[VALUE(r, 0)] = false; sent[VALUE(r, 1)] = false;
   state_at[VALUE(r, 0)] = (saved == VALUE(r, 0) -> STORED : 0);
   state_at[VALUE(r, 1)] = (saved == VALUE(r, 1) -> STORED : 0)
 #endif
 }
 
 inline hand_back() {
+#ifdef STARTS_OVER
+  if
+  :: failures == TRIES - 1 && saved != NONE -> exists[saved] = false; saved = NONE
+  :: else
+  fi;
+#endif
   if
   :: failures >= TRIES -> job = parked
   :: failures < TRIES && losses >= MOST_LOSSES -> assert(losses_in_a_row >= MOST_LOSSES); job = parked
   :: else -> job = waiting
+  fi
+}
+
+inline end_copy() {
+  if
+  :: copy != NONE -> end_claim(copy); copy = NONE
+  :: else
   fi
 }
 
@@ -100,18 +117,19 @@ inline give_up(r, fails, is_lost) {
 #ifdef COPY_CHARGED
      failures = failures + fails;
 #endif
-#ifndef HOLDER_STAYS
+#ifdef FORGETS_SAVER
+     overtaken = false;
+#endif
+     end_copy()
+  :: else ->
+     end_claim(holder);
+     failures = failures + (fails && !overtaken); holders_failures = holders_failures + (fails && !overtaken);
+     losses = losses + is_lost; losses_in_a_row = losses_in_a_row + is_lost;
      if
-     :: used[r] > 0 -> end_claim(holder); holder = NONE; hand_back()
+     :: failures >= TRIES -> end_copy()
      :: else
      fi;
-#endif
-     end_claim(r); copy = NONE; yields = false
-  :: else ->
-     end_claim(r);
-     failures = failures + fails; holders_failures = holders_failures + fails;
-     losses = losses + is_lost; losses_in_a_row = losses_in_a_row + is_lost;
-     holder = copy; copy = NONE; yields = false;
+     holder = copy; copy = NONE; overtaken = false;
 #ifdef EARLY_HAND_BACK
      hand_back()
 #else
@@ -126,12 +144,12 @@ inline give_up(r, fails, is_lost) {
 #if defined(ANY_CLAIM_SAVES)
 #define MAY_SAVE(r) IN_FORCE(r)
 #elif defined(UNFENCED)
-#define MAY_SAVE(r) (YOUNGEST == (r) || !IN_FORCE(r))
-#elif defined(YIELDS_LATE)
-#define MAY_SAVE(r) (YOUNGEST == (r) || holder == (r) && yields)
+#define MAY_SAVE(r) (!IS_OVERTAKEN(r))
 #else
-#define MAY_SAVE(r) (YOUNGEST == (r) || holder == (r) && yields && used[copy] == 0)
+#define MAY_SAVE(r) (IN_FORCE(r) && !IS_OVERTAKEN(r))
 #endif
+#define CHANGES_NOTHING(r, s) (saved != NONE && state_at[VALUE(r, s)] == STORED && (copy != NONE || overtaken))
+#define IS_LOW(r, s) ((s) == 1 && is_low[r])
 #ifdef NO_SERIAL
 #define IS_NEW(r, s) (saved != VALUE(r, s))
 #else
@@ -146,12 +164,13 @@ inline give_up(r, fails, is_lost) {
 /* A save that has been sent stays on its way, so it may arrive any number of times. */
 inline apply_save(r, s) {
   assert(state_at[VALUE(r, s)] >= STORED);
-#ifndef YIELDER_STAYS
   if
-  :: holder == r && yields -> end_claim(copy); copy = NONE; yields = false
+#ifndef COPY_STAYS
+  :: holder == r -> end_copy()
+#endif
+  :: copy == r -> overtaken = true
   :: else
   fi;
-#endif
   if
   :: saved != NONE -> exists[saved] = false
   :: else
@@ -162,10 +181,29 @@ inline apply_save(r, s) {
 #endif
 }
 
+/* The value of a save that is not stored is used up, so a late repeat of that save finds none. */
+inline answer_save(r, s) {
+  if
+  :: IN_FORCE(r) && IS_LOW(r, s) ->
+#ifdef CONFIRMS_LOW
+     confirmed = (state_at[VALUE(r, s)] > confirmed -> state_at[VALUE(r, s)] : confirmed);
+#endif
+     is_low[r] = false; sent[VALUE(r, s)] = false; exists[VALUE(r, s)] = false
+  :: else ->
+     if
+     :: !IS_NEW(r, s)
+     :: IS_NEW(r, s) && CHANGES_NOTHING(r, s) -> sent[VALUE(r, s)] = false; exists[VALUE(r, s)] = false
+     :: IS_NEW(r, s) && !CHANGES_NOTHING(r, s) && MAY_SAVE(r) -> apply_save(r, s)
+     :: IS_NEW(r, s) && !CHANGES_NOTHING(r, s) && !MAY_SAVE(r) && IN_FORCE(r) -> give_up(r, 0, 0)
+     :: else -> assert(!IN_FORCE(r))
+     fi
+  fi
+}
+
 #define SAVE_STEPS(s) \
   :: d_step { made[me] > s && !sent[VALUE(me, s)] && IN_FORCE(me) && !exists[VALUE(me, s)] -> exists[VALUE(me, s)] = true } \
   :: d_step { made[me] > s && !sent[VALUE(me, s)] && MAY_SEND(VALUE(me, s)) -> sent[VALUE(me, s)] = true } \
-  :: d_step { sent[VALUE(me, s)] && MAY_SAVE(me) && IS_NEW(me, s) -> apply_save(me, s) }
+  :: d_step { sent[VALUE(me, s)] -> answer_save(me, s) }
 
 active [RUNS] proctype worker() {
   byte me = _pid;
@@ -174,7 +212,7 @@ active [RUNS] proctype worker() {
   /* A run reads its state before it does any work, and is slow or fast at each step. */
   :: d_step { base[me] != NONE && exists[base[me]] -> base[me] = NONE }
   :: d_step { base[me] != NONE && !exists[base[me]] ->
-       assert(holder == me && copy != NONE && used[copy] > 0);
+       assert(IS_OVERTAKEN(me));
 #ifdef LATE_RUN_FAILS
        failures++;
 #endif
@@ -182,6 +220,8 @@ active [RUNS] proctype worker() {
      }
   :: d_step { base[me] == NONE && !is_over[me] && made[me] < SAVES -> at[me] = at[me] + 1; state_at[VALUE(me, made[me])] = at[me]; made[me]++ }
   :: d_step { base[me] == NONE && !is_over[me] && made[me] < SAVES -> at[me] = at[me] + 3; state_at[VALUE(me, made[me])] = at[me]; made[me]++ }
+  :: d_step { base[me] == NONE && !is_over[me] && made[me] == 0 -> state_at[VALUE(me, 0)] = at[me]; made[me]++ }  /* what it has loaded */
+  :: d_step { made[me] == 1 && used[me] == 1 -> is_low[me] = true }  /* another process takes the claim over */
   SAVE_STEPS(0)
   SAVE_STEPS(1)
   :: d_step { base[me] == NONE && !is_over[me] && IN_FORCE(me) -> is_over[me] = true; has_result_value[me] = true }
@@ -204,9 +244,10 @@ active [RUNS] proctype worker() {
        fi;
        holder = NONE; copy = NONE;
 #endif
-       yields = false; has_result_value[me] = true
+       overtaken = false; has_result_value[me] = true
      }
   :: d_step { IN_FORCE(me) -> give_up(me, 1, 0) }  /* it fails */
+  :: d_step { copy == me -> end_copy(); give_up(holder, 1, 0) }  /* it fails, and its holder is given up */
   :: d_step { IN_FORCE(me) -> give_up(me, 0, 1) }  /* its claim runs out */
   :: d_step { IN_FORCE(me) -> give_up(me, 0, 0) }  /* it is released */
   od
@@ -219,17 +260,18 @@ active [RUNS] proctype worker() {
 #endif
 
 /* A copy begins, in place of the one that the job may have. The choice of that one may be stale too, which only misses. */
-inline begin_copy(is_yielding) {
+inline begin_copy(ousts) {
   if
-#ifdef SAVER_REPLACED
-  :: copy != NONE -> end_claim(copy)
+#ifdef OUSTS_ANY
+  :: ousts && copy != NONE ->
 #else
-  :: copy != NONE && used[copy] > 0 -> end_claim(holder); holder = copy
-  :: copy != NONE && used[copy] == 0 -> end_claim(copy)
+  :: ousts && copy != NONE && used[copy] > 0 ->
 #endif
-  :: else
+     assert(overtaken);
+     end_claim(holder); holder = copy; overtaken = false
+  :: else -> end_copy()
   fi;
-  begin_run(copy); yields = is_yielding
+  begin_run(copy)
 }
 
 active proctype leader() {
@@ -238,7 +280,6 @@ active proctype leader() {
   :: d_step { holder != NONE -> chosen = holder }
   :: d_step { IS_STILL_CHOSEN && runs < RUNS -> begin_copy(false) }
   :: d_step { IS_STILL_CHOSEN && runs < RUNS -> begin_copy(true) }
-  :: d_step { IS_STILL_CHOSEN && runs < RUNS -> begin_copy(false); end_claim(holder); holder = copy; copy = NONE }  /* the holder's own worker */
   :: d_step { job == parked -> job = waiting; failures = 0; holders_failures = 0; losses = 0; losses_in_a_row = 0 }  /* a requeue */
   od
 }
@@ -253,7 +294,8 @@ active proctype audit() {
     assert((job == claimed) == (holder != NONE) && (copy == NONE || holder != NONE));
     assert(saved == NONE || exists[saved]);
     assert(job == done || STORED >= confirmed);
-    assert(YOUNGEST == NONE || base[YOUNGEST] == NONE || exists[base[YOUNGEST]]);
+    assert(copy == NONE || base[copy] == NONE || exists[base[copy]]);
+    assert(holder == NONE || overtaken || base[holder] == NONE || exists[base[holder]]);
     assert(job == claimed || values == (saved != NONE) && result_values == results);
     assert(job != done || saved == NONE);
     assert(failures == holders_failures);
