@@ -182,16 +182,36 @@ func TestACopysFailureCostsNoTry(t *testing.T) {
 	require.Equal(t, 1, sl.ClaimOf(holder.next().ctx).Failures)
 }
 
-func TestAJobIsParkedOnlyWhenItsLastClaimEnds(t *testing.T) {
+func TestTheLastTryParksAJobAndStopsItsCopy(t *testing.T) {
 	s := newSpace(t, nil)
 	holder, first := s.straggle(intJobs, nil, sl.WithSecondCopies(), sl.WithTries(1))
 	other := s.startPuppet("copy", intJobs, sl.WithSecondCopies(), sl.WithTries(1))
-	other.next()
-	require.Equal(t, sl.JobFailed, holder.end(first, errPoison).Outcome)
-	s.requireCounts(intJobs, sl.Counts{Claimed: 1})
-	holder.requireIdle()
-	other.stop()
-	s.awaitCounts(intJobs, sl.Counts{Parked: 1})
+	second := other.next()
+	require.Equal(t, sl.JobParked, holder.end(first, errPoison).Outcome)
+	s.requireCounts(intJobs, sl.Counts{Parked: 1})
+	other.requireStopped(second)
+}
+
+func TestALateRunHandsItsJobOnWithItsStateAndAtNoCost(t *testing.T) {
+	s := newSpace(t, nil)
+	holder, first := s.straggle(intJobs, nil, sl.WithSecondCopies())
+	s.out("job", 2) // Only a worker that has finished a job relieves another.
+	other := s.startPuppet("copy", intJobs, sl.WithSecondCopies())
+	other.end(other.next(), nil)
+	second := other.next()
+	_, err := s.Pause(s.ctx, intJobs)
+	require.NoError(t, err)
+
+	require.NoError(t, sl.ClaimOf(first.ctx).SaveAndWait(s.ctx, []byte("half")))
+	require.Equal(t, sl.JobReleased, receive(s, holder.reports).Outcome)
+	other.requireStopped(second)
+	for _, p := range []*puppet{holder, other} {
+		p.stop()
+		require.NoError(t, receive(s, p.ended))
+	}
+	_, err = s.Unpause(s.ctx, intJobs)
+	require.NoError(t, err)
+	s.requireSaved([]byte("half"), 0)
 }
 
 func TestTakingAJobBackStopsBothItsRuns(t *testing.T) {
@@ -265,10 +285,10 @@ func (s *space) requireResumes(run *puppetRun, want []byte) {
 	require.True(s.t, bytes.Equal(want, state), "it has %d bytes, from %v", len(state), state[:min(len(state), 4)])
 }
 
-func TestACopyResumesFromTheSaveAndOnlyItMaySave(t *testing.T) {
+func TestACopyResumesFromTheSaveAndOvertakesItsHolder(t *testing.T) {
 	t.Parallel()
 	for _, size := range []int{100, 1_200_000} {
-		for _, ending := range []string{"the holder finishes", "the holder stops", "the copy fails"} {
+		for _, ending := range []string{"the holder finishes", "the holder stops", "the holder saves", "the copy fails"} {
 			t.Run(fmt.Sprint(size, " bytes, ", ending), func(t *testing.T) {
 				s, state := newSpace(t, nil), func(n byte) []byte { return bytes.Repeat([]byte{n}, size) }
 				holder, first := s.straggle(intJobs, nil, sl.WithSecondCopies())
@@ -277,7 +297,6 @@ func TestACopyResumesFromTheSaveAndOnlyItMaySave(t *testing.T) {
 				second := other.next()
 				s.requireResumes(second, state(1))
 				lateRef := s.saveWithValue(second, state(2))
-				require.ErrorIs(t, sl.ClaimOf(first.ctx).SaveAndWait(s.briefly(), state(3)), sl.ErrOutcomeUnknown)
 
 				switch ending {
 				case "the holder finishes":
@@ -294,7 +313,10 @@ func TestACopyResumesFromTheSaveAndOnlyItMaySave(t *testing.T) {
 				default:
 					_, err := s.Pause(s.ctx, intJobs)
 					require.NoError(t, err)
-					other.end(second, errPoison)
+					if ending == "the copy fails" {
+						other.end(second, errPoison)
+					}
+					require.ErrorIs(t, sl.ClaimOf(first.ctx).SaveAndWait(s.ctx, state(3)), sl.ErrClaimLost)
 					holder.requireStopped(first)
 					holder.stop()
 					other.stop()

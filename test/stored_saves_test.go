@@ -125,7 +125,8 @@ func TestASaveFollowsItsJobAndGoesWithItsFinish(t *testing.T) {
 		state := randomState(size)
 		first := s.begin(wire.Lease{}).saves(randomState(limits.PieceBytes)).saves(nil).saves(state)
 		first.serial = 1
-		first.saves(randomState(size)).release() // A late repeat changes nothing.
+		require.ErrorContains(t, first.save(randomState(size)), "which is 3")
+		first.saves(state).release() // That is a repeat of the third.
 		require.True(t, errcode.Is(first.save(randomState(size)), errcode.ClaimLost))
 
 		for _, ending := range []wire.Request{{Op: wire.OpFail, DelayMillis: 1}, {Op: wire.OpRelease, Interrupted: true}} {

@@ -12,7 +12,7 @@ func (c *Job) run() progress.Claim { return progress.Claim{Space: c.Terms.Space,
 
 // Progress returns the job's run. Only the first call's start counts, and the job fills in what it knows.
 func (c *Job) Progress(start progress.Start) *progress.Run {
-	if start.Saved = c.Saved; c.Terms.Lease != nil {
+	if start.Saved, start.IsCopy = c.Saved, c.IsSecondCopy; c.Terms.Lease != nil {
 		start.MaxAge = time.Duration(min(c.Terms.Lease.MaxAgeMillis, math.MaxUint32)) * time.Millisecond
 	}
 	return c.Terms.Saver.Run(c.run(), start)

@@ -560,7 +560,9 @@ func (l *loop) callHandler(claim *claimed.Job, others []*claimed.Job, slot *Slot
 		}
 		claim.Run = l.meter.End(started, clock())
 		if run := h.progress.Load(); run != nil {
-			claim.Run.Saves = run.Meter()
+			if claim.Run.Saves = run.Meter(); err == nil && l.Lease.SecondCopies {
+				run.NoteSuccess()
+			}
 		}
 		if l.running.Add(-1) == 0 && l.noticed.Err() != nil {
 			l.noteVacated()

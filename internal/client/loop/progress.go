@@ -17,6 +17,8 @@ import (
 // is stored. The rest of the grace would be lost work, so the job goes back at no cost. So does a job whose worker is no longer needed.
 var ErrSavedAtNotice = errors.New("the worker is about to leave, and the job has saved its progress")
 
+var errHandedOn = errors.New("the job is far behind and has saved its progress, so another worker goes on with it")
+
 // ErrBatchSaves refuses a save in a batch.
 var ErrBatchSaves = errcode.New(errcode.Invalid, "a job in a batch cannot save its progress; run such jobs one at a time")
 
@@ -35,7 +37,7 @@ func ProgressOf(ctx context.Context) (*progress.Run, error) {
 	}
 	start := progress.Start{At: time.Now().Add(h.started - clock()), Notice: h.loop.departure.parting.Done(), Part: h.partAfterSave}
 	start.Meter = h.loop.meter.NewSaves(h.claim.Saved != nil)
-	start.IsSpare = &h.loop.departure.hasBegun
+	start.IsSpare, start.HandOn = &h.loop.departure.hasBegun, func() { h.stopAfterSave(errHandedOn) }
 	run := h.claim.Progress(start)
 	h.progress.Store(run)
 	return run, nil
@@ -70,9 +72,11 @@ func NoticeOf(ctx context.Context) <-chan struct{} {
 	return nil
 }
 
-// part stops the run as the loss of its claim would, unless its handler has returned.
-func (h *handling) part() {
+func (h *handling) part() { h.stopAfterSave(ErrSavedAtNotice) }
+
+// stopAfterSave stops the run as the loss of its claim would, unless its handler has returned.
+func (h *handling) stopAfterSave(cause error) {
 	if h.claims.CompareAndSwap(1, 0) {
-		h.stop(ErrSavedAtNotice)
+		h.stop(cause)
 	}
 }

@@ -22,7 +22,8 @@ type Cluster interface {
 	// Put stores the bytes of a large state. The save that names the value uses it up, whatever its answer.
 	Put(ctx context.Context, claim Claim, state io.ReadSeeker) (*wire.Value, error)
 	// Save returns the final answer to each save, however long that takes, or an error once the connection is closed. The node may keep them for linger.
-	Save(linger time.Duration, space uint64, shard uint32, saves []wire.Save) []error
+	// handOn has the indexes of the stored ones whose runs should hand their jobs on.
+	Save(linger time.Duration, space uint64, shard uint32, saves []wire.Save) (errs []error, handOn []uint32)
 	// Fetch copies a state to w. It returns ErrStateLost if that is still the job's last, but has lost its bytes.
 	Fetch(ctx context.Context, claim Claim, saved *wire.Saved, w io.Writer) error
 	Log(format string, args ...any)
@@ -45,10 +46,10 @@ func (c connected) Put(ctx context.Context, claim Claim, state io.ReadSeeker) (v
 }
 
 // Save repeats a request that may have run, since a save's serial makes that harmless.
-func (c connected) Save(linger time.Duration, space uint64, shard uint32, saves []wire.Save) []error {
+func (c connected) Save(linger time.Duration, space uint64, shard uint32, saves []wire.Save) ([]error, []uint32) {
 	for {
-		if errs := c.SaveWithin(context.Background(), linger, space, shard, saves); !c.pausesFor(errs[0]) {
-			return errs
+		if errs, handOn := c.SaveWithin(context.Background(), linger, space, shard, saves); !c.pausesFor(errs[0]) {
+			return errs, handOn
 		}
 	}
 }

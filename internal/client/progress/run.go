@@ -38,7 +38,11 @@ type Run struct {
 	refusal               error
 	// hurried is the serial of the last save that does not wait for the pace, and parting that of the first after the notice.
 	hurried, parting uint64
-	// shadowings counts the saves that a second copy of the job has kept from being stored.
+	// lead is added to the serials that are sent. Only the save that is on its way uses it.
+	lead uint64
+	// hasSucceeded is set once the run only waits for its finish.
+	hasSucceeded bool
+	// shadowings counts the saves that a second copy of the job has kept from being stored, which happens only before cluster version 7.
 	shadowings int
 	// unread is why the state from which the run starts could not be fetched.
 	unread error
@@ -57,6 +61,8 @@ type draft struct {
 	ranMillis uint64
 	// after is how long this run had lasted.
 	after time.Duration
+	// isFirst is set if the run has made none before.
+	isFirst bool
 	// value is set once a large state has been put.
 	value *wire.Value
 	// hasLostValue is set once that has gone before its save, as it can in an outage. It is put once more.
@@ -82,6 +88,10 @@ type Start struct {
 	Notice <-chan struct{}
 	// Part, unless it is nil, is called once such a save is stored, and before anybody hears of that. It must not block or use the run.
 	Part func()
+	// HandOn, unless it is nil, is called like Part when the cluster asks for the job to go to another worker.
+	HandOn func()
+	// IsCopy is set if another run had the job when this one was claimed.
+	IsCopy bool
 	// IsSpare, unless it is nil, is set once the worker leaves early. Part then also follows a save that a second copy has shadowed.
 	IsSpare *atomic.Bool
 	// Meter, unless it is nil, hears what the run has stored, and how long it has waited.
@@ -133,8 +143,8 @@ func (r *Run) save(state State, isHurried bool) (serial uint64, err error) {
 		return 0, err
 	}
 	r.waiting.discard()
-	r.made = s.nextSerial()
-	r.waiting = &draft{State: state, serial: r.made, after: max(time.Since(r.start.At), 0)}
+	r.waiting = &draft{State: state, serial: s.nextSerial(), after: max(time.Since(r.start.At), 0), isFirst: r.made == 0}
+	r.made = r.waiting.serial
 	r.waiting.ranMillis = uint64(r.waiting.after.Milliseconds())
 	if r.start.Saved != nil {
 		r.waiting.ranMillis += r.start.Saved.RanMillis
@@ -163,6 +173,30 @@ func (r *Run) noteMovement() {
 	if r.isFlushed.Load() {
 		r.saver.movedAt.Store(int64(r.saver.age()))
 	}
+}
+
+func (r *Run) noteStored(serial uint64, shouldHandOn bool) {
+	r.noteMovement()
+	if r.stored = serial; shouldHandOn && r.start.HandOn != nil {
+		r.parting = cmp.Or(r.parting, serial)
+		r.start.HandOn()
+	} else if r.parting > 0 && r.stored >= r.parting && r.start.Part != nil {
+		r.start.Part()
+	}
+}
+
+// NoteSuccess says that the run only waits for its finish. Its states then leave only if it is flushed.
+func (r *Run) NoteSuccess() {
+	r.saver.mu.Lock()
+	defer r.saver.mu.Unlock()
+	r.hasSucceeded = true
+	r.saver.schedule(r)
+}
+
+// isKeptBack reports whether the waiting state is better not sent, unless somebody asks. A copy's first may be only what it has loaded,
+// with a new date, and would stop a run that is further on. And a save could cost a run that has succeeded its claim, if its copy has saved.
+func (r *Run) isKeptBack() bool {
+	return (r.hasSucceeded || r.start.IsCopy && r.waiting.isFirst) && !r.isHurried()
 }
 
 // noteShadowed leaves the job to its second copy if the worker is leaving. The run could otherwise keep its machine until the job ends.

@@ -4,7 +4,10 @@ package progress
 
 import (
 	"context"
+	"errors"
 	"io"
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -145,7 +148,7 @@ func (s *Saver) Close() {
 	flushing.Wait()
 }
 
-// nextSerial follows the wall clock, so that a process which repeats a named claim goes on above the last one's serials.
+// nextSerial follows the wall clock, so that a process which takes over a claim is seldom refused for a low serial, and has to send again.
 func (s *Saver) nextSerial() uint64 {
 	s.serial = max(s.serial+1, uint64(time.Now().UnixMicro()))
 	return s.serial
@@ -155,6 +158,8 @@ func (s *Saver) nextSerial() uint64 {
 func (s *Saver) schedule(r *Run) {
 	switch {
 	case r.waiting == nil || r.sending != nil:
+	case r.isKeptBack():
+		delete(s.small, r)
 	case r.waiting.isSmall():
 		s.small[r] = struct{}{}
 		due := r.due()
@@ -228,7 +233,7 @@ func (s *Saver) sendLarge(r *Run) {
 		}
 	}
 	if s.leaveRoom(r, size, release); err != nil {
-		s.hear([]*Run{r}, []error{err})
+		s.hear([]*Run{r}, []error{err}, nil)
 	} else if d != nil {
 		s.send([]*Run{r}, 0)
 	}
@@ -238,7 +243,7 @@ func (s *Saver) sendLarge(r *Run) {
 func (s *Saver) queueLarge(r *Run) (room *putRoom, size int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if r.waiting == nil || r.sending != nil || r.waiting.isSmall() || r.due() > s.age() {
+	if r.waiting == nil || r.sending != nil || r.waiting.isSmall() || r.isKeptBack() || r.due() > s.age() {
 		return nil, 0
 	}
 	r.sending = &draft{} // which keeps further alarms away
@@ -279,16 +284,17 @@ func (s *Saver) send(runs []*Run, linger time.Duration) {
 	for i, r := range runs {
 		d := r.sending
 		r.start.Meter.Sent(d.after)
-		saves[i] = wire.Save{Claim: r.claim.ID.Secret, Serial: d.serial, RanMillis: d.ranMillis, Value: d.value}
+		saves[i] = wire.Save{Claim: r.claim.ID.Secret, Serial: d.serial + r.lead, RanMillis: d.ranMillis, Value: d.value}
 		if d.value == nil {
 			saves[i].State = d.data
 		}
 	}
-	s.hear(runs, s.cluster.Save(linger, runs[0].claim.Space, runs[0].claim.ID.Shard, saves))
+	errs, handOn := s.cluster.Save(linger, runs[0].claim.Space, runs[0].claim.ID.Shard, saves)
+	s.hear(runs, errs, handOn)
 }
 
 // hear takes in what has become of the states that these runs were sending.
-func (s *Saver) hear(runs []*Run, errs []error) {
+func (s *Saver) hear(runs []*Run, errs []error, handOn []uint32) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.age()
@@ -297,14 +303,15 @@ func (s *Saver) hear(runs []*Run, errs []error) {
 		r.sending, r.retryAt = nil, 0
 		r.pacer.answered(now)
 		r.start.Meter.Answered(err == nil)
-		switch {
+		switch low, isLow := errors.AsType[wire.LowSerialError](err); {
 		case err == nil:
-			r.noteMovement()
-			if r.stored = d.serial; r.parting > 0 && r.stored >= r.parting && r.start.Part != nil {
-				r.start.Part()
-			}
+			r.noteStored(d.serial, slices.Contains(handOn, uint32(i)))
 		case r.life.Err() != nil || errcode.Is(err, errcode.ClaimLost) || errcode.Is(err, errcode.NoSpace):
 			s.endRun(r)
+		case isLow && low.Stored < math.MaxInt64: // Another process has saved under this claim.
+			if r.lead = low.Stored + 1 - d.serial; r.waiting == nil {
+				r.waiting, d = d, nil
+			}
 		case errcode.Is(err, errcode.Shadowed), errcode.Is(err, errcode.NoValue) && !d.hasLostValue:
 			if d.hasLostValue = errcode.Is(err, errcode.NoValue); !d.hasLostValue {
 				r.noteShadowed(d.serial)

@@ -79,20 +79,22 @@ func (c *fakeCluster) Put(ctx context.Context, claim Claim, state io.ReadSeeker)
 	return &wire.Value{Hash: data}, err
 }
 
-func (c *fakeCluster) Save(linger time.Duration, _ uint64, _ uint32, saves []wire.Save) (errs []error) {
+func (c *fakeCluster) Save(linger time.Duration, _ uint64, _ uint32, saves []wire.Save) (errs []error, handOn []uint32) {
 	time.Sleep(c.latency)
 	c.with(func() {
 		c.requests, c.linger = c.requests+1, linger
-		for _, save := range saves {
+		for i, save := range saves {
 			if errs = append(errs, c.refusal); save.Value != nil {
 				save.State = save.Value.Hash
 			}
-			if c.refusal == nil && save.Serial > c.states[save.Claim].Serial {
+			if stored := c.states[save.Claim].Serial; save.Serial <= stored {
+				errs[i] = (&wire.Reply{Unsaved: []wire.Refusal{{Code: string(errcode.Conflict), Serial: stored}}}).SaveErr(0)
+			} else if c.refusal == nil {
 				c.states[save.Claim] = save
 			}
 		}
 	})
-	return errs
+	return errs, nil
 }
 
 func (c *fakeCluster) Fetch(context.Context, Claim, *wire.Saved, io.Writer) error { return c.refusal }
@@ -196,6 +198,38 @@ func TestAShardThatIsDownHoldsUpNoOthersStatesAndNoClose(t *testing.T) {
 		began := time.Now()
 		c.Close()
 		require.Equal(t, closeWait, time.Since(began))
+	})
+}
+
+func TestASaveGoesOnAboveTheSerialsOfAnotherProcess(t *testing.T) {
+	forEachSize(t, func(t *testing.T, c *fakeCluster, state func(int) State) {
+		c.states[1] = wire.Save{Serial: uint64(time.Now().Add(time.Hour).UnixMicro())}
+		r := c.begin(1, Start{})
+		for n := 1; n <= 2; n++ {
+			require.NoError(t, r.SaveAndWait(t.Context(), state(n)))
+			require.Equal(t, n, c.stored(1))
+		}
+		require.Equal(t, 3, c.requestCount())
+	})
+}
+
+func TestACopysFirstStateAndThoseOfARunThatHasSucceededLeaveOnlyIfAskedFor(t *testing.T) {
+	forEachSize(t, func(t *testing.T, c *fakeCluster, state func(int) State) {
+		second, waiting, done := c.begin(1, Start{IsCopy: true}), c.begin(2, Start{IsCopy: true}), c.begin(3, Start{})
+		require.NoError(t, second.Save(state(1)))
+		require.NoError(t, waiting.SaveAndWait(t.Context(), state(1)))
+		late := c.begin(4, Start{})
+		require.NoError(t, late.Save(state(1)))
+		late.NoteSuccess()
+		done.NoteSuccess()
+		require.NoError(t, done.Save(state(1)))
+		time.Sleep(time.Hour)
+		require.Equal(t, []int{0, 1, 0, 0}, []int{c.stored(1), c.stored(2), c.stored(3), c.stored(4)})
+
+		require.NoError(t, second.Save(state(2)))
+		require.NoError(t, done.Flush(t.Context()))
+		time.Sleep(time.Hour)
+		require.Equal(t, []int{2, 1}, []int{c.stored(1), c.stored(3)})
 	})
 }
 

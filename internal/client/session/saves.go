@@ -12,20 +12,21 @@ import (
 // Save sends saves of one shard's claims, and returns an error for each. It is nil for a save that is confirmed.
 // Saves can also ride on any OpSettle, whose reply then answers them through [wire.Reply.SaveErr].
 func (s *Session) Save(ctx context.Context, space uint64, shard uint32, saves []wire.Save) []error {
-	return s.SaveWithin(ctx, 0, space, shard, saves)
+	errs, _ := s.SaveWithin(ctx, 0, space, shard, saves)
+	return errs
 }
 
-// SaveWithin is Save for states that their node may keep for so long, to store them with others.
-func (s *Session) SaveWithin(ctx context.Context, linger time.Duration, space uint64, shard uint32, saves []wire.Save) []error {
+// SaveWithin is Save for states that their node may keep for so long, to store them with others. It also returns the reply's HandOn.
+func (s *Session) SaveWithin(ctx context.Context, linger time.Duration, space uint64, shard uint32, saves []wire.Save) (errs []error, handOn []uint32) {
 	request := &wire.Request{Op: wire.OpSettle, Space: space, Shard: shard, Saves: saves, Linger: linger > 0, LingerMillis: uint32(linger.Milliseconds())}
 	reply, err := s.Call(ctx, request)
-	errs := make([]error, len(saves))
+	errs = make([]error, len(saves))
 	for i := range errs {
 		if errs[i] = err; err == nil {
 			errs[i] = reply.SaveErr(i)
 		}
 	}
-	return errs
+	return errs, reply.HandOn
 }
 
 // CheckSaves returns [wire.ErrNeedsUpgrade] until the cluster can store saves. A request with a save is refused whole until then.

@@ -27,6 +27,9 @@ type campaign struct {
 	slots, machineSlots            int
 	// work is that of a slot. A job saves every saveEvery, and a machine lives for lifetime on average. Either may be 0.
 	work, saveEvery, lifetime uint64
+	// A run that resumes first takes fetch to get its state. A job saves nothing in the last quietEnd of its length.
+	fetch    uint64
+	quietEnd float64
 	// trickle is the share of the slots that may have a job at once, or 0 for all.
 	trickle float64
 	// Of the machines, these shares run at a fifth of their speed, or end no job.
@@ -42,7 +45,7 @@ type rules struct {
 	name                          string
 	limits                        func(*Limits)
 	neverReplaces, takesAnyWorker bool
-	neverOusts                    bool
+	neverRelieves                 bool
 }
 
 type machine struct {
@@ -60,8 +63,10 @@ type job struct {
 	// ran is the run time that the save embodies.
 	ran, savedAt    uint64
 	holder, copy    *run
-	ended           uint32
+	ended, replaced uint32
 	copier, endedAt uint64
+	// isOvertaken is set while the holder does not descend from the save, and isMoved if a copy has sent the job back to its bag.
+	isOvertaken, isMoved bool
 }
 
 type run struct {
@@ -71,8 +76,9 @@ type run struct {
 	start    uint64
 	progress float64
 	ran      uint64
-	hasSaved bool
-	isOver   bool
+	// readyAt is when it has its state, and held is set while it keeps its first save back, as a copy does.
+	readyAt                          uint64
+	held, hasSaved, relieves, isOver bool
 }
 
 type event struct {
@@ -111,6 +117,7 @@ type model struct {
 	emptiedAt  uint64
 	longestJob float64
 	// doubled is the time for which jobs have had two runs, and needless the part of it in which the holder was healthy.
+	// Both include the fetches of copies, and of the runs that follow a holder which a copy has stopped.
 	paid, doubled, needless, copies uint64
 }
 
@@ -203,7 +210,9 @@ func (m *model) handOut() {
 			m.longestJob, m.unwritten, m.emptiedAt = max(m.longestJob, j.length), m.unwritten-1, m.now
 			m.hangIfLast()
 		}
-		j.holder, j.ended = m.start(j, on), 0
+		if j.holder, j.ended, j.replaced = m.start(j, on), 0, 0; j.isMoved {
+			j.isMoved, m.doubled, m.needless = false, m.doubled+m.fetch, m.needless+m.fetch
+		}
 		m.running[j.holder.id] = j
 	}
 }
@@ -226,29 +235,51 @@ func (m *model) drawLength() float64 {
 
 func (m *model) start(j *job, on *machine) *run {
 	m.ids++
-	r := &run{id: m.ids, job: j, machine: on, start: m.now, progress: j.saved, ran: j.ran}
-	on.idle, on.runs[r], j.savedAt = on.idle-1, true, m.now
+	r := &run{id: m.ids, job: j, machine: on, start: m.now, readyAt: m.now, progress: j.saved, ran: j.ran}
+	on.idle, on.runs[r] = on.idle-1, true
+	if j.saved > 0 {
+		r.readyAt += m.fetch
+	}
 	if on.speed > 0 {
-		m.after(uint64((j.length-j.saved)/on.speed), func() { m.finish(r) })
-		m.keepSaving(r)
+		m.after(r.readyAt-m.now+uint64((j.length-j.saved)/on.speed), func() { m.finish(r) })
+		m.after(r.readyAt-m.now, func() { m.keepSaving(r) })
 	}
 	return r
 }
 
 func (m *model) keepSaving(r *run) {
 	if m.saveEvery > 0 && !r.isOver {
-		m.after(m.saveEvery, func() { m.save(r); m.keepSaving(r) })
+		m.after(m.saveEvery, func() {
+			if !r.held {
+				m.save(r)
+			}
+			r.held = false
+			m.keepSaving(r)
+		})
 	}
 }
 
 func (m *model) save(r *run) {
-	j := r.job
-	if m.saveEvery == 0 || r.isOver || r.machine.isOff || r.machine.speed == 0 || j.copy != nil && j.copy != r {
+	j, reached := r.job, r.progress+float64(m.now-r.readyAt)*r.machine.speed
+	if m.saveEvery == 0 || r.isOver || r.machine.isOff || r.machine.speed == 0 || m.now < r.readyAt || reached > j.length*(1-m.quietEnd) {
 		return
 	}
-	m.record.Saved(m.now - j.savedAt)
-	j.saved = min(r.progress+float64(m.now-r.start)*r.machine.speed, j.length)
-	j.ran, j.savedAt, r.hasSaved = r.ran+m.now-r.start, m.now, true
+	m.record.Saved(m.describe(r).Silence)
+	if r == j.holder && j.isOvertaken {
+		m.giveUp(r)
+		j.ended, j.isMoved = max(j.ended, j.replaced)+1, j.holder == nil
+		return
+	}
+	j.saved, j.ran, j.savedAt, r.hasSaved = reached, r.ran+m.now-r.readyAt, m.now, true
+	if second := j.copy; second == r {
+		j.isOvertaken = true
+	} else if second != nil {
+		m.end(second)
+		if j.ended--; second.relieves {
+			j.isMoved = true
+			m.giveUp(r)
+		}
+	}
 }
 
 func (m *model) end(r *run) {
@@ -266,7 +297,7 @@ func (m *model) end(r *run) {
 		return
 	}
 	delete(m.running, r.id)
-	if j.holder, j.copy = j.copy, nil; j.holder != nil {
+	if j.holder, j.copy, j.isOvertaken = j.copy, nil, false; j.holder != nil {
 		m.running[j.holder.id] = j
 	}
 }
@@ -275,18 +306,14 @@ func (m *model) giveUp(r *run) {
 	if r.isOver {
 		return
 	}
-	j := r.job
-	takesHolder := r == j.copy && r.hasSaved
-	if m.end(r); takesHolder {
-		m.end(j.holder)
-	}
-	if j.holder == nil {
-		m.returned = append(m.returned, j)
+	if m.end(r); r.job.holder == nil {
+		m.returned = append(m.returned, r.job)
 	}
 }
 
 func (m *model) describe(r *run) Job {
-	return Job{Holder: r.id, Worker: r.machine.id, Age: m.now - r.start, Spent: r.ran + m.now - r.start, Silence: m.now - r.job.savedAt}
+	silence := m.now - max(r.job.savedAt, r.start)
+	return Job{Holder: r.id, Worker: r.machine.id, Age: m.now - r.start, Spent: r.job.ran + silence, Silence: silence, HasLostWorker: r.job.isOvertaken}
 }
 
 func (m *model) finish(r *run) {
@@ -297,7 +324,7 @@ func (m *model) finish(r *run) {
 	m.record.Finish(&winner)
 	r.machine.hasFinished = true
 	if m.end(r); r.job.holder != nil {
-		m.record.Outrun(new(m.describe(r.job.holder)), &winner)
+		m.record.Outrun(new(m.describe(r.job.holder)))
 		m.end(r.job.holder)
 	}
 }
@@ -310,14 +337,12 @@ func (m *model) survey() {
 		m.after(m.period(), m.survey)
 		return
 	}
-	if m.neverOusts {
-		clear(m.record.beaten)
-	}
 	s, visited := NewSurvey(m.known, Suspects{}, []*Record{&m.record}), map[uint64]Job{}
 	for _, holder := range slices.Backward(slices.Sorted(maps.Keys(m.running))) { // A shard visits the newest first.
 		j := m.running[holder]
 		seen := m.describe(j.holder)
 		if seen.Ended, seen.Copier, seen.Since = j.ended, j.copier, m.now-j.endedAt; j.copy != nil {
+			seen.Silence, seen.Ended = m.describe(j.copy).Silence, j.replaced
 			if seen.Copy, seen.Copier, seen.Since = j.copy.id, j.copy.machine.id, m.now-j.copy.start; m.neverReplaces {
 				seen.Ended = math.MaxUint32
 			}
@@ -362,14 +387,14 @@ func (m *model) offer(behind *Job, found *Findings, waited uint64) bool {
 			continue
 		}
 		j := m.running[behind.Holder]
-		if j.copy != nil && (j.copy.hasSaved || m.known.Ousts(behind)) {
-			if m.end(j.holder); !m.known.movesOn(behind) {
-				j.ended++
-			}
+		if j.copy != nil && j.copy.hasSaved && m.known.Ousts(behind) {
+			m.end(j.holder)
 		} else if j.copy != nil {
 			m.end(j.copy)
+			j.ended, j.replaced = j.ended-1, j.replaced+1
 		}
 		j.copy, m.copies = m.start(j, on), m.copies+1
+		j.copy.held, j.copy.relieves = true, m.known.Relieves(behind, taker) && !m.neverRelieves
 		return true
 	}
 	return false
@@ -406,6 +431,7 @@ func campaigns(shrink int) []campaign {
 	bundles, long := short, short
 	bundles.name, bundles.mean, bundles.sigma, bundles.longest, bundles.work, bundles.saveEvery = "30 min", 30*minute, 0.3, hour, 8*hour, minute
 	long.name, long.mean, long.shortest, long.longest, long.work, long.saveEvery, long.slots = "1-4 h", 150*minute, hour, 4*hour, 48*hour, 5*minute, 20_000/shrink
+	bundles.fetch, long.fetch = 10*second, minute
 	vary := func(c campaign, name string, change func(*campaign)) campaign {
 		change(&c)
 		c.name += ", " + name
@@ -427,6 +453,9 @@ func campaigns(shrink int) []campaign {
 		}),
 		vary(short, "one of four slow", func(c *campaign) { c.slots, c.slow, c.hung = 64, 0.25, 0 }),
 		vary(bundles, "late hangs", func(c *campaign) { c.slow, c.hung, c.hangsLate = 0, 0.01, true }),
+		vary(bundles, "a last fifth without saves", func(c *campaign) { c.quietEnd = 0.2 }),
+		vary(bundles, "one slot a machine", func(c *campaign) { c.machineSlots = 1 }),
+		vary(bundles, "half the slots idle", func(c *campaign) { c.trickle, c.work = 0.5, 4*hour }),
 		vary(bundles, "no saves", func(c *campaign) { c.saveEvery, c.lifetime = 0, 0 }),
 		vary(bundles, "equal lengths, no saves", func(c *campaign) { c.saveEvery, c.lifetime, c.sigma = 0, 0, 0.01 }),
 		vary(long, "calm", func(c *campaign) { c.lifetime = 0 }),
@@ -444,7 +473,7 @@ func TestModel(t *testing.T) {
 			rules{name: "no scores", limits: func(l *Limits) { l.Mean = 0 }},
 			rules{name: "no silence", limits: func(l *Limits) { l.Quiet = Never }},
 			rules{name: "any worker", takesAnyWorker: true},
-			rules{name: "no ousting", neverOusts: true},
+			rules{name: "no relief", neverRelieves: true},
 			rules{name: "no replacing", neverReplaces: true},
 		)
 	}
@@ -456,7 +485,7 @@ func TestModel(t *testing.T) {
 				for seed := range seeds {
 					o, n := c.run(r, seed), float64(seeds)
 					mean = outcome{mean.end + o.end/n, mean.doubled + o.doubled/n, mean.needless + o.needless/n, mean.copies + o.copies/n}
-					worst = outcome{end: max(worst.end, o.end), needless: max(worst.needless, o.needless)}
+					worst = outcome{end: max(worst.end, o.end), doubled: max(worst.doubled, o.doubled), needless: max(worst.needless, o.needless)}
 				}
 				t.Logf("%-45s %-13s end %.2f (worst %.2f), copies %.2f%%, needless %.2f%%, %.0f made", c.name, r.name, mean.end, worst.end, mean.doubled, mean.needless, mean.copies)
 				if r.name == "chosen" && c.isBeyondTarget {

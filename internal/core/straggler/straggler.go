@@ -34,15 +34,15 @@ type Job struct {
 	Age, Spent uint64
 	// Silence is the time since the last save, or since the youngest run began.
 	Silence uint64
-	// A survey sets these. A worker is sick if it is slow, and has also lost a job to a run that began later.
+	// A survey sets IsOnSlowWorker. Only release 0.6 uses the other.
 	IsOnSlowWorker, IsOnSickWorker bool
-	// HasLostWorker is set while its first claim only waits for its lease to end.
+	// HasLostWorker is set while its first claim only waits for its lease to end, or has been overtaken by a copy.
 	HasLostWorker bool
 	// Copy is the secret of its second claim, or 0.
 	Copy uint64
 	// Copier is the client of the latest copy. Since is that copy's age, or the time since it ended.
 	Copier, Since uint64
-	// Ended counts its copies that have ended, but for those that had saved and were moved on or handed on.
+	// While it has a copy, Ended counts those that were replaced. Otherwise it counts those that have failed, were lost, or have stopped a first run.
 	Ended uint32
 }
 
@@ -61,33 +61,49 @@ var Unknown = Limits{Late: Never, Quiet: Never}
 // Both waits double with each copy, so a job that is merely long, or whose copies all fail, gets few.
 func (l Limits) Wants(job *Job) bool {
 	switch {
-	case l.movesOn(job):
-		return true
 	case l.Ousts(job):
-		return job.Since>>job.Ended > max(l.Late/4, leastMillis)
-	case job.Copy != 0:
-		return job.Since>>job.Ended > l.Late+l.Late/2 || job.Silence>>job.Ended > l.Quiet
+		return true
+	case job.Copy != 0 && job.Silence < job.Since: // The copy saves.
+		return job.Silence>>job.Ended > l.Quiet
+	case job.Copy != 0: // It has to fetch the state, and its first save waits for its second.
+		limit := min(l.Late, l.Quiet)
+		return job.Since>>job.Ended > limit+limit/2
 	case job.Ended >= promptCopies && job.Since>>(job.Ended-promptCopies) < max(min(l.Late, l.Quiet)/8, leastMillis):
 		return false
+	case l.keepsSaving(job):
+		return l.needsRelief(job)
 	default:
-		return l.IsSlow(job) || job.Silence > l.Quiet || job.HasLostWorker
+		return l.isSlow(job) || job.Silence > l.Quiet || job.HasLostWorker
 	}
 }
 
-// Ousts reports whether a further copy would replace the job's first run, and not its copy. The copy may be healthy and
-// merely long, or on a sick machine too, and nothing tells which. Giving up a sick holder covers both, so it need not wait.
+// keepsSaving reports whether a job's only run is likely to save before a copy could, which ends that copy.
+func (l Limits) keepsSaving(job *Job) bool {
+	return job.Copy == 0 && job.Silence < job.Spent && job.Silence <= l.Quiet && !job.HasLostWorker
+}
+
+// Ousts reports whether a further copy would replace the job's first run, and not its copy. The copy of a late job has then saved
+// a quarter of the job's time, while the first run has saved nothing. The copy may be on a slow machine too, which only the next can change.
 func (l Limits) Ousts(job *Job) bool {
-	return l.movesOn(job) || job.Copy != 0 && job.IsOnSickWorker && l.Quiet == Never
+	return job.Copy != 0 && job.Spent > l.Late && job.Silence <= l.Quiet && job.Since > job.Silence+max(job.Spent/4, leastMillis)
 }
 
-// movesOn reports whether a late job's copy has saved a quarter of the job's time. It may be on a slow machine, which its saves do not
-// show. A further copy begins from them, so it costs little, and no machine delays the job by more. The waits grow with the job.
-func (l Limits) movesOn(job *Job) bool {
-	return job.Copy != 0 && job.Spent > l.Late && job.Since > job.Silence+max(job.Spent/4, leastMillis)
+// Relieves reports whether a copy on this worker should make the first run hand its job on at its next save. A slow machine saves
+// as often as a fast one, so no copy gets ahead of it otherwise. That loses no work, and a job's turns grow with its time.
+func (l Limits) Relieves(job *Job, taker Taker) bool {
+	return taker.HasFinished && !taker.IsSlow && l.needsRelief(job)
 }
 
-// IsSlow reports whether a job is behind for another reason than its silence or a lost connection. A copy that is made only for those yields to its holder's next save.
-func (l Limits) IsSlow(job *Job) bool {
+func (l Limits) needsRelief(job *Job) bool {
+	turn := job.Age
+	if l.Ousts(job) {
+		turn = job.Since
+	}
+	return l.isSlow(job) && (job.IsOnSlowWorker || turn > job.Spent/4)
+}
+
+// isSlow reports whether a job is behind for another reason than its silence or a lost connection.
+func (l Limits) isSlow(job *Job) bool {
 	return job.Spent > l.Late || job.IsOnSlowWorker && l.Mean > 0 && job.Age > leastMillis
 }
 
@@ -98,7 +114,7 @@ type Findings struct {
 	Lengths, Gaps   Spans
 	// Spent and Silences are those of the running jobs.
 	Spent, Silences Spans
-	// SickWorkers are among the slow ones.
+	// Only release 0.6 uses SickWorkers.
 	SlowWorkers, SickWorkers []uint64
 	// Behind are the jobs that the survey's limits want copied, those furthest behind first.
 	Behind []Job
@@ -168,7 +184,9 @@ func (t Taker) Doubt(job *Job) int {
 // choosy at first, since a better worker may be idle at another gateway, or become so.
 func (l Limits) Suits(job *Job, taker Taker, waitedMillis uint64) bool {
 	switch {
-	case taker.Worker == job.Worker:
+	case taker.Worker == job.Worker, l.Ousts(job) && taker.Worker == job.Copier:
+		return false
+	case (l.keepsSaving(job) || l.Ousts(job)) && !l.Relieves(job, taker):
 		return false
 	case taker.IsSlow || taker.Worker == job.Copier:
 		return waitedMillis > min(l.Late, l.Quiet)/4

@@ -317,6 +317,8 @@ type Refusal struct {
 	Index   uint32 `msg:"index,omitempty"`
 	Code    string `msg:"code"`
 	Message string `msg:"message,omitempty"`
+	// Serial is the stored one, for a save whose own is too low.
+	Serial uint64 `msg:"serial,omitempty"`
 }
 
 // Attempt is one try of an open take, on one shard.
@@ -484,6 +486,8 @@ type Reply struct {
 	ParkedGroups []uint32  `msg:"parked_groups,omitempty"`
 	// Unsaved are the saves of an OpSettle that were not stored. All its others are confirmed.
 	Unsaved []Refusal `msg:"unsaved,omitempty"`
+	// HandOn has the indexes of confirmed saves whose runs seem slow, and should return their jobs to the front of the bag.
+	HandOn []uint32 `msg:"hand_on,omitempty"`
 	// Later are the cursors of further parts of a scan, which follow Cursor's part in this order.
 	// Each part is scanned to its own end, and several may be at once.
 	Later [][]byte `msg:"later,omitempty"`
@@ -537,7 +541,7 @@ type Note struct {
 	Preemptions uint32 `msg:"preemptions,omitempty"`
 	// Laters counts the job's endings by EndLater.
 	Laters uint32 `msg:"laters,omitempty"`
-	// HasStartedOver says that the job's state has been dropped for its last try.
+	// HasStartedOver says that release 0.6 has dropped the job's state for its last try.
 	HasStartedOver bool `msg:"started_over,omitempty"`
 	// Streak and PassedOver are the Streak and Stamp of the last request that passed the job over.
 	Streak     uint64 `msg:"streak,omitempty"`

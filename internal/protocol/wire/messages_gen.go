@@ -1531,11 +1531,11 @@ func (z Op) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Refusal) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Refusal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
 	if z.Index == 0 {
 		zb0001Len--
@@ -1544,6 +1544,10 @@ func (z Refusal) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Message == "" {
 		zb0001Len--
 		zb0001Mask |= 0x4
+	}
+	if z.Serial == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1562,6 +1566,11 @@ func (z Refusal) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "message"
 			o = append(o, 0xa7, 0x6d, 0x65, 0x73, 0x73, 0x61, 0x67, 0x65)
 			o = msgp.AppendString(o, z.Message)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "serial"
+			o = append(o, 0xa6, 0x73, 0x65, 0x72, 0x69, 0x61, 0x6c)
+			o = msgp.AppendUint64(o, z.Serial)
 		}
 	}
 	return
@@ -1603,6 +1612,12 @@ func (z *Refusal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Message")
 				return
 			}
+		case "serial":
+			z.Serial, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Serial")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1616,8 +1631,8 @@ func (z *Refusal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Refusal) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Code) + 8 + msgp.StringPrefixSize + len(z.Message)
+func (z *Refusal) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Code) + 8 + msgp.StringPrefixSize + len(z.Message) + 7 + msgp.Uint64Size
 	return
 }
 
@@ -1625,8 +1640,8 @@ func (z Refusal) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(52)
-	var zb0001Mask uint64 /* 52 bits */
+	zb0001Len := uint32(53)
+	var zb0001Mask uint64 /* 53 bits */
 	_ = zb0001Mask
 	if z.Code == "" {
 		zb0001Len--
@@ -1772,61 +1787,65 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Later == nil {
+	if z.HandOn == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Walked == false {
+	if z.Later == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.FromLoad == false {
+	if z.Walked == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.TakenBack == false {
+	if z.FromLoad == false {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.HeldBack == false {
+	if z.TakenBack == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Paused == false {
+	if z.HeldBack == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.IsPaced == false {
+	if z.Paused == false {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.Held == nil {
+	if z.IsPaced == false {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.Values == nil {
+	if z.Held == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
 	}
-	if z.Addrs == nil {
+	if z.Values == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
 	}
-	if z.Redirect == false {
+	if z.Addrs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000000
 	}
-	if z.Receipt == false {
+	if z.Redirect == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000000
 	}
-	if z.Lost == nil {
+	if z.Receipt == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000000
 	}
-	if z.Recall == 0 {
+	if z.Lost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000000
+	}
+	if z.Recall == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2049,36 +2068,10 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa8, 0x72, 0x65, 0x66, 0x75, 0x73, 0x61, 0x6c, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Refusals)))
 			for za0004 := range z.Refusals {
-				// check for omitted fields
-				zb0002Len := uint32(3)
-				var zb0002Mask uint8 /* 3 bits */
-				_ = zb0002Mask
-				if z.Refusals[za0004].Index == 0 {
-					zb0002Len--
-					zb0002Mask |= 0x1
-				}
-				if z.Refusals[za0004].Message == "" {
-					zb0002Len--
-					zb0002Mask |= 0x4
-				}
-				// variable map header, size zb0002Len
-				o = append(o, 0x80|uint8(zb0002Len))
-
-				// skip if no fields are to be emitted
-				if zb0002Len != 0 {
-					if (zb0002Mask & 0x1) == 0 { // if not omitted
-						// string "index"
-						o = append(o, 0xa5, 0x69, 0x6e, 0x64, 0x65, 0x78)
-						o = msgp.AppendUint32(o, z.Refusals[za0004].Index)
-					}
-					// string "code"
-					o = append(o, 0xa4, 0x63, 0x6f, 0x64, 0x65)
-					o = msgp.AppendString(o, z.Refusals[za0004].Code)
-					if (zb0002Mask & 0x4) == 0 { // if not omitted
-						// string "message"
-						o = append(o, 0xa7, 0x6d, 0x65, 0x73, 0x73, 0x61, 0x67, 0x65)
-						o = msgp.AppendString(o, z.Refusals[za0004].Message)
-					}
+				o, err = z.Refusals[za0004].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Refusals", za0004)
+					return
 				}
 			}
 		}
@@ -2095,131 +2088,113 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa7, 0x75, 0x6e, 0x73, 0x61, 0x76, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Unsaved)))
 			for za0006 := range z.Unsaved {
-				// check for omitted fields
-				zb0003Len := uint32(3)
-				var zb0003Mask uint8 /* 3 bits */
-				_ = zb0003Mask
-				if z.Unsaved[za0006].Index == 0 {
-					zb0003Len--
-					zb0003Mask |= 0x1
-				}
-				if z.Unsaved[za0006].Message == "" {
-					zb0003Len--
-					zb0003Mask |= 0x4
-				}
-				// variable map header, size zb0003Len
-				o = append(o, 0x80|uint8(zb0003Len))
-
-				// skip if no fields are to be emitted
-				if zb0003Len != 0 {
-					if (zb0003Mask & 0x1) == 0 { // if not omitted
-						// string "index"
-						o = append(o, 0xa5, 0x69, 0x6e, 0x64, 0x65, 0x78)
-						o = msgp.AppendUint32(o, z.Unsaved[za0006].Index)
-					}
-					// string "code"
-					o = append(o, 0xa4, 0x63, 0x6f, 0x64, 0x65)
-					o = msgp.AppendString(o, z.Unsaved[za0006].Code)
-					if (zb0003Mask & 0x4) == 0 { // if not omitted
-						// string "message"
-						o = append(o, 0xa7, 0x6d, 0x65, 0x73, 0x73, 0x61, 0x67, 0x65)
-						o = msgp.AppendString(o, z.Unsaved[za0006].Message)
-					}
-				}
-			}
-		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
-			// string "later"
-			o = append(o, 0xa5, 0x6c, 0x61, 0x74, 0x65, 0x72)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Later)))
-			for za0007 := range z.Later {
-				o = msgp.AppendBytes(o, z.Later[za0007])
-			}
-		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
-			// string "walked"
-			o = append(o, 0xa6, 0x77, 0x61, 0x6c, 0x6b, 0x65, 0x64)
-			o = msgp.AppendBool(o, z.Walked)
-		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
-			// string "from_load"
-			o = append(o, 0xa9, 0x66, 0x72, 0x6f, 0x6d, 0x5f, 0x6c, 0x6f, 0x61, 0x64)
-			o = msgp.AppendBool(o, z.FromLoad)
-		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
-			// string "taken_back"
-			o = append(o, 0xaa, 0x74, 0x61, 0x6b, 0x65, 0x6e, 0x5f, 0x62, 0x61, 0x63, 0x6b)
-			o = msgp.AppendBool(o, z.TakenBack)
-		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
-			// string "held_back"
-			o = append(o, 0xa9, 0x68, 0x65, 0x6c, 0x64, 0x5f, 0x62, 0x61, 0x63, 0x6b)
-			o = msgp.AppendBool(o, z.HeldBack)
-		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
-			// string "paused"
-			o = append(o, 0xa6, 0x70, 0x61, 0x75, 0x73, 0x65, 0x64)
-			o = msgp.AppendBool(o, z.Paused)
-		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
-			// string "paced"
-			o = append(o, 0xa5, 0x70, 0x61, 0x63, 0x65, 0x64)
-			o = msgp.AppendBool(o, z.IsPaced)
-		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
-			// string "held"
-			o = append(o, 0xa4, 0x68, 0x65, 0x6c, 0x64)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
-			for za0008 := range z.Held {
-				o, err = z.Held[za0008].MarshalMsg(o)
+				o, err = z.Unsaved[za0006].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Held", za0008)
+					err = msgp.WrapError(err, "Unsaved", za0006)
 					return
 				}
 			}
 		}
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+			// string "hand_on"
+			o = append(o, 0xa7, 0x68, 0x61, 0x6e, 0x64, 0x5f, 0x6f, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.HandOn)))
+			for za0007 := range z.HandOn {
+				o = msgp.AppendUint32(o, z.HandOn[za0007])
+			}
+		}
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+			// string "later"
+			o = append(o, 0xa5, 0x6c, 0x61, 0x74, 0x65, 0x72)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Later)))
+			for za0008 := range z.Later {
+				o = msgp.AppendBytes(o, z.Later[za0008])
+			}
+		}
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+			// string "walked"
+			o = append(o, 0xa6, 0x77, 0x61, 0x6c, 0x6b, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Walked)
+		}
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+			// string "from_load"
+			o = append(o, 0xa9, 0x66, 0x72, 0x6f, 0x6d, 0x5f, 0x6c, 0x6f, 0x61, 0x64)
+			o = msgp.AppendBool(o, z.FromLoad)
+		}
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+			// string "taken_back"
+			o = append(o, 0xaa, 0x74, 0x61, 0x6b, 0x65, 0x6e, 0x5f, 0x62, 0x61, 0x63, 0x6b)
+			o = msgp.AppendBool(o, z.TakenBack)
+		}
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+			// string "held_back"
+			o = append(o, 0xa9, 0x68, 0x65, 0x6c, 0x64, 0x5f, 0x62, 0x61, 0x63, 0x6b)
+			o = msgp.AppendBool(o, z.HeldBack)
+		}
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+			// string "paused"
+			o = append(o, 0xa6, 0x70, 0x61, 0x75, 0x73, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Paused)
+		}
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+			// string "paced"
+			o = append(o, 0xa5, 0x70, 0x61, 0x63, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.IsPaced)
+		}
 		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
-			// string "values"
-			o = append(o, 0xa6, 0x76, 0x61, 0x6c, 0x75, 0x65, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Values)))
-			for za0009 := range z.Values {
-				o, err = z.Values[za0009].MarshalMsg(o)
+			// string "held"
+			o = append(o, 0xa4, 0x68, 0x65, 0x6c, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
+			for za0009 := range z.Held {
+				o, err = z.Held[za0009].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Values", za0009)
+					err = msgp.WrapError(err, "Held", za0009)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
-			// string "addrs"
-			o = append(o, 0xa5, 0x61, 0x64, 0x64, 0x72, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Addrs)))
-			for za0010 := range z.Addrs {
-				o = msgp.AppendString(o, z.Addrs[za0010])
+			// string "values"
+			o = append(o, 0xa6, 0x76, 0x61, 0x6c, 0x75, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Values)))
+			for za0010 := range z.Values {
+				o, err = z.Values[za0010].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Values", za0010)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+			// string "addrs"
+			o = append(o, 0xa5, 0x61, 0x64, 0x64, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Addrs)))
+			for za0011 := range z.Addrs {
+				o = msgp.AppendString(o, z.Addrs[za0011])
+			}
+		}
+		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
 			// string "redirect"
 			o = append(o, 0xa8, 0x72, 0x65, 0x64, 0x69, 0x72, 0x65, 0x63, 0x74)
 			o = msgp.AppendBool(o, z.Redirect)
 		}
-		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
 			// string "receipt"
 			o = append(o, 0xa7, 0x72, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74)
 			o = msgp.AppendBool(o, z.Receipt)
 		}
-		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
 			// string "lost"
 			o = append(o, 0xa4, 0x6c, 0x6f, 0x73, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
-			for za0011 := range z.Lost {
+			for za0012 := range z.Lost {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint32(o, z.Lost[za0011].Shard)
-				o = msgp.AppendUint64(o, z.Lost[za0011].Secret)
+				o = msgp.AppendUint32(o, z.Lost[za0012].Shard)
+				o = msgp.AppendUint64(o, z.Lost[za0012].Secret)
 			}
 		}
-		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
 			// string "recall"
 			o = append(o, 0xa6, 0x72, 0x65, 0x63, 0x61, 0x6c, 0x6c)
 			o = msgp.AppendUint32(o, z.Recall)
@@ -2600,58 +2575,23 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Refusals = make([]Refusal, zb0009)
 			}
 			for za0004 := range z.Refusals {
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Refusals[za0004].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Refusals", za0004)
 					return
 				}
-				for zb0010 > 0 {
-					zb0010--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Refusals", za0004)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "index":
-						z.Refusals[za0004].Index, bts, err = msgp.ReadUint32Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Refusals", za0004, "Index")
-							return
-						}
-					case "code":
-						z.Refusals[za0004].Code, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Refusals", za0004, "Code")
-							return
-						}
-					case "message":
-						z.Refusals[za0004].Message, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Refusals", za0004, "Message")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Refusals", za0004)
-							return
-						}
-					}
-				}
 			}
 		case "parked_groups":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ParkedGroups")
 				return
 			}
-			if cap(z.ParkedGroups) >= int(zb0011) {
-				z.ParkedGroups = (z.ParkedGroups)[:zb0011]
+			if cap(z.ParkedGroups) >= int(zb0010) {
+				z.ParkedGroups = (z.ParkedGroups)[:zb0010]
 			} else {
-				z.ParkedGroups = make([]uint32, zb0011)
+				z.ParkedGroups = make([]uint32, zb0010)
 			}
 			for za0005 := range z.ParkedGroups {
 				z.ParkedGroups[za0005], bts, err = msgp.ReadUint32Bytes(bts)
@@ -2661,75 +2601,59 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "unsaved":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Unsaved")
 				return
 			}
-			if cap(z.Unsaved) >= int(zb0012) {
-				z.Unsaved = (z.Unsaved)[:zb0012]
+			if cap(z.Unsaved) >= int(zb0011) {
+				z.Unsaved = (z.Unsaved)[:zb0011]
 			} else {
-				z.Unsaved = make([]Refusal, zb0012)
+				z.Unsaved = make([]Refusal, zb0011)
 			}
 			for za0006 := range z.Unsaved {
-				var zb0013 uint32
-				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Unsaved[za0006].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Unsaved", za0006)
 					return
 				}
-				for zb0013 > 0 {
-					zb0013--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Unsaved", za0006)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "index":
-						z.Unsaved[za0006].Index, bts, err = msgp.ReadUint32Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Unsaved", za0006, "Index")
-							return
-						}
-					case "code":
-						z.Unsaved[za0006].Code, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Unsaved", za0006, "Code")
-							return
-						}
-					case "message":
-						z.Unsaved[za0006].Message, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Unsaved", za0006, "Message")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Unsaved", za0006)
-							return
-						}
-					}
+			}
+		case "hand_on":
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HandOn")
+				return
+			}
+			if cap(z.HandOn) >= int(zb0012) {
+				z.HandOn = (z.HandOn)[:zb0012]
+			} else {
+				z.HandOn = make([]uint32, zb0012)
+			}
+			for za0007 := range z.HandOn {
+				z.HandOn[za0007], bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "HandOn", za0007)
+					return
 				}
 			}
 		case "later":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Later")
 				return
 			}
-			if cap(z.Later) >= int(zb0014) {
-				z.Later = (z.Later)[:zb0014]
+			if cap(z.Later) >= int(zb0013) {
+				z.Later = (z.Later)[:zb0013]
 			} else {
-				z.Later = make([][]byte, zb0014)
+				z.Later = make([][]byte, zb0013)
 			}
-			for za0007 := range z.Later {
-				z.Later[za0007], bts, err = msgp.ReadBytesBytes(bts, z.Later[za0007])
+			for za0008 := range z.Later {
+				z.Later[za0008], bts, err = msgp.ReadBytesBytes(bts, z.Later[za0008])
 				if err != nil {
-					err = msgp.WrapError(err, "Later", za0007)
+					err = msgp.WrapError(err, "Later", za0008)
 					return
 				}
 			}
@@ -2770,59 +2694,59 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "held":
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Held")
 				return
 			}
-			if cap(z.Held) >= int(zb0015) {
-				z.Held = (z.Held)[:zb0015]
+			if cap(z.Held) >= int(zb0014) {
+				z.Held = (z.Held)[:zb0014]
 			} else {
-				z.Held = make([]Holding, zb0015)
+				z.Held = make([]Holding, zb0014)
 			}
-			for za0008 := range z.Held {
-				bts, err = z.Held[za0008].UnmarshalMsg(bts)
+			for za0009 := range z.Held {
+				bts, err = z.Held[za0009].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Held", za0008)
+					err = msgp.WrapError(err, "Held", za0009)
 					return
 				}
 			}
 		case "values":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Values")
 				return
 			}
-			if cap(z.Values) >= int(zb0016) {
-				z.Values = (z.Values)[:zb0016]
+			if cap(z.Values) >= int(zb0015) {
+				z.Values = (z.Values)[:zb0015]
 			} else {
-				z.Values = make([]Value, zb0016)
+				z.Values = make([]Value, zb0015)
 			}
-			for za0009 := range z.Values {
-				bts, err = z.Values[za0009].UnmarshalMsg(bts)
+			for za0010 := range z.Values {
+				bts, err = z.Values[za0010].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Values", za0009)
+					err = msgp.WrapError(err, "Values", za0010)
 					return
 				}
 			}
 		case "addrs":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Addrs")
 				return
 			}
-			if cap(z.Addrs) >= int(zb0017) {
-				z.Addrs = (z.Addrs)[:zb0017]
+			if cap(z.Addrs) >= int(zb0016) {
+				z.Addrs = (z.Addrs)[:zb0016]
 			} else {
-				z.Addrs = make([]string, zb0017)
+				z.Addrs = make([]string, zb0016)
 			}
-			for za0010 := range z.Addrs {
-				z.Addrs[za0010], bts, err = msgp.ReadStringBytes(bts)
+			for za0011 := range z.Addrs {
+				z.Addrs[za0011], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Addrs", za0010)
+					err = msgp.WrapError(err, "Addrs", za0011)
 					return
 				}
 			}
@@ -2839,36 +2763,36 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "lost":
-			var zb0018 uint32
-			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Lost")
 				return
 			}
-			if cap(z.Lost) >= int(zb0018) {
-				z.Lost = (z.Lost)[:zb0018]
+			if cap(z.Lost) >= int(zb0017) {
+				z.Lost = (z.Lost)[:zb0017]
 			} else {
-				z.Lost = make([]ClaimID, zb0018)
+				z.Lost = make([]ClaimID, zb0017)
 			}
-			for za0011 := range z.Lost {
-				var zb0019 uint32
-				zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0012 := range z.Lost {
+				var zb0018 uint32
+				zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Lost", za0011)
+					err = msgp.WrapError(err, "Lost", za0012)
 					return
 				}
-				if zb0019 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0019}
+				if zb0018 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0018}
 					return
 				}
-				z.Lost[za0011].Shard, bts, err = msgp.ReadUint32Bytes(bts)
+				z.Lost[za0012].Shard, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Lost", za0011, "Shard")
+					err = msgp.WrapError(err, "Lost", za0012, "Shard")
 					return
 				}
-				z.Lost[za0011].Secret, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Lost[za0012].Secret, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Lost", za0011, "Secret")
+					err = msgp.WrapError(err, "Lost", za0012, "Secret")
 					return
 				}
 			}
@@ -2920,27 +2844,27 @@ func (z *Reply) Msgsize() (s int) {
 	}
 	s += 9 + msgp.Uint8Size + 10 + msgp.Uint32Size + 6 + msgp.BytesPrefixSize + len(z.Reads) + 7 + msgp.BytesPrefixSize + len(z.Digest) + 8 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize
 	for za0004 := range z.Refusals {
-		s += 1 + 6 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Refusals[za0004].Code) + 8 + msgp.StringPrefixSize + len(z.Refusals[za0004].Message)
+		s += z.Refusals[za0004].Msgsize()
 	}
 	s += 14 + msgp.ArrayHeaderSize + (len(z.ParkedGroups) * (msgp.Uint32Size)) + 8 + msgp.ArrayHeaderSize
 	for za0006 := range z.Unsaved {
-		s += 1 + 6 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Unsaved[za0006].Code) + 8 + msgp.StringPrefixSize + len(z.Unsaved[za0006].Message)
+		s += z.Unsaved[za0006].Msgsize()
 	}
-	s += 6 + msgp.ArrayHeaderSize
-	for za0007 := range z.Later {
-		s += msgp.BytesPrefixSize + len(z.Later[za0007])
+	s += 8 + msgp.ArrayHeaderSize + (len(z.HandOn) * (msgp.Uint32Size)) + 6 + msgp.ArrayHeaderSize
+	for za0008 := range z.Later {
+		s += msgp.BytesPrefixSize + len(z.Later[za0008])
 	}
 	s += 7 + msgp.BoolSize + 10 + msgp.BoolSize + 11 + msgp.BoolSize + 10 + msgp.BoolSize + 7 + msgp.BoolSize + 6 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
-	for za0008 := range z.Held {
-		s += z.Held[za0008].Msgsize()
+	for za0009 := range z.Held {
+		s += z.Held[za0009].Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0009 := range z.Values {
-		s += z.Values[za0009].Msgsize()
+	for za0010 := range z.Values {
+		s += z.Values[za0010].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0010 := range z.Addrs {
-		s += msgp.StringPrefixSize + len(z.Addrs[za0010])
+	for za0011 := range z.Addrs {
+		s += msgp.StringPrefixSize + len(z.Addrs[za0011])
 	}
 	s += 9 + msgp.BoolSize + 8 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize + (len(z.Lost) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 7 + msgp.Uint32Size
 	return

@@ -14,7 +14,7 @@ import (
 type Save struct {
 	// Claim is the secret of the run's claim, which is on the request's Shard.
 	Claim uint64 `msg:"claim"`
-	// Serial counts the claim's saves from 1. One that is not above the last stored one changes nothing, and is confirmed.
+	// Serial counts the claim's saves from 1. One that is not above the last stored one is refused, unless it repeats that save.
 	Serial uint64 `msg:"serial"`
 	// RanMillis is all the run time that the state embodies, with that of the save which the run began from.
 	RanMillis uint64 `msg:"ran_ms,omitempty"`
@@ -61,10 +61,24 @@ func (s *Saved) IsPut() bool { return len(s.Hash) > 0 }
 // SaveErr returns nil if the i'th save of the request that r answers is confirmed, and otherwise why it was not stored.
 func (r *Reply) SaveErr(i int) error {
 	if at := slices.IndexFunc(r.Unsaved, func(refusal Refusal) bool { return int(refusal.Index) == i }); at >= 0 {
-		return &errcode.Error{Code: errcode.Code(r.Unsaved[at].Code), Message: r.Unsaved[at].Message}
+		refusal := &errcode.Error{Code: errcode.Code(r.Unsaved[at].Code), Message: r.Unsaved[at].Message}
+		if stored := r.Unsaved[at].Serial; stored > 0 {
+			return LowSerialError{refusal, stored}
+		}
+		return refusal
 	}
 	return r.Err()
 }
+
+// LowSerialError refuses a save whose serial is not above the Stored one.
+//
+//msgp:ignore LowSerialError
+type LowSerialError struct {
+	error
+	Stored uint64
+}
+
+func (e LowSerialError) Unwrap() error { return e.error }
 
 // UsesSaves reports whether the request needs a cluster that has saved progress.
 func (r *Request) UsesSaves() bool {

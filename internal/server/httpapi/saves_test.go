@@ -57,7 +57,8 @@ func exerciseSaves(a *api) {
 	require.Contains(a.t, call("POST", "save", "state", 400), "serial")
 	for _, state := range []string{strings.Repeat("ATOM.", limits.PieceBytes), "", "step 7"} {
 		call("POST", "save?serial=2&ran_ms=70", state, 200)
-		call("POST", "save?serial=1", "late", 200)
+		call("POST", "save?serial=2&ran_ms=70", state, 200)
+		require.Contains(a.t, call("POST", "save?serial=1", "late", 409), "which is 2")
 		a.ok("release", `{"claim":"`+a.claim+`"}`)
 		require.Contains(a.t, call("POST", "save?serial=3", "lost", 409), "claim_lost")
 		require.Contains(a.t, claimAgain(), `"ran_ms":70}`)

@@ -119,7 +119,7 @@ func (l *lineage) checkStates(v *verdict) {
 			}
 		}
 	}
-	// Only one claim at a time may save, and it starts from the last save. So each stored state was reached from all the earlier ones.
+	// A save is stored only if its run descends from the last one. So each stored state was reached from all the earlier ones.
 	slices.SortStableFunc(l.stored, func(a, b *Ev) int { return int(storedMark(a).Step - storedMark(b).Step) })
 	for i := 1; i < len(l.stored); i++ {
 		if !l.embodies(storedMark(l.stored[i]), storedMark(l.stored[i-1])) {

@@ -21,6 +21,7 @@ var resumesWorkload = &Workload{name: "resumes", drive: driveResumes, check: che
 	{"tries", func(e *Ev) bool { e.A.Jobs = []Job{{Failures: resumeTries}}; return e.Q.Op == "claim" }},
 	{"take-spares-save", func(e *Ev) bool { is := !e.ok(); e.A = Resp{Tuples: []Tup{e.Q.Job}}; return is && e.Q.Op == "inp" }},
 	{"late-save-refused", func(e *Ev) bool { e.A.Code = ""; return e.Tag == "late" }},
+	{"stale-save-refused", func(e *Ev) bool { e.A.Code = ""; return e.Tag == "stale" }},
 	{"cancel-runs-once", func(e *Ev) bool { e.A.Counts.Waiting = 0; return e.Tag == "spared" }},
 	{"cancel-needs-id", func(e *Ev) bool { e.A.Code = ""; return e.Tag == "nameless" }},
 }}
@@ -215,7 +216,9 @@ func checkResumes(record []*Ev) (v verdict) {
 			v.add("cancel-needs-id", "%v", e)
 		case e.Tag == "spared" && e.A.Counts.Waiting != 1, e.Tag == "repeat" && e.A.N != cancels[e.Q.ID]:
 			v.add("cancel-runs-once", "%v", e)
-		case e.Tag == "late", e.Tag == "nameless":
+		case e.Tag == "stale" && e.A.Code != "conflict" && (e.A.Code != "claim_lost" || !isShort[job]):
+			v.add("stale-save-refused", "%v", e)
+		case e.Tag == "late", e.Tag == "nameless", e.Tag == "stale":
 		case !e.ok() && e.A.Code != expectedRefusals[e.Q.Op] && (e.A.Code != "claim_lost" || !isShort[job]):
 			v.add("no-failed-request", "%v", e)
 		case e.Q.Op == "cancel":

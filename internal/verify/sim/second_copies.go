@@ -281,9 +281,9 @@ func (sc *secondCopies) save(t *world.Task, r *copiedRun) {
 		if job.confirmed = max(job.confirmed, r.progress); r.note.IsSecondCopy {
 			s.counts["saves of copies"]++
 		}
-	case errcode.Is(err, errcode.Shadowed):
-		s.counts["saves beside a copy"]++
-	case !errcode.Is(err, errcode.ClaimLost) && !errcode.Is(err, errcode.DiskFull):
+	case errcode.Is(err, errcode.ClaimLost):
+		s.counts["saves that ended their runs"]++
+	case !errcode.Is(err, errcode.DiskFull):
 		s.unexpected("a save", reply)
 	}
 }

@@ -174,12 +174,11 @@ func TestIdleSlotsCostNothingAndCopiesThatAlwaysFailAreFew(t *testing.T) {
 	})
 }
 
-// Each such copy stops the holder, and sends the job back to its bag.
 func TestCopiesThatSaveAndThenFailLetAHealthyRunFinish(t *testing.T) {
 	playStragglers(t, func(l *leaseScript) {
 		holder, broken := l.straggle(func() {}), l.newClientAt(l.other)
-		for stops := 0; ; stops++ {
-			l.require(stops < 10, "the holder is stopped again and again", l.openCalls)
+		for copies := 0; ; copies++ {
+			l.require(copies < 10, "the copies are not bounded", l.openCalls)
 			waiting := l.claimOrCopy(broken)
 			if !l.task.Await(6*time.Second, func() bool { return !waiting.open() }) {
 				l.finish(holder)
@@ -188,16 +187,25 @@ func TestCopiesThatSaveAndThenFailLetAHealthyRunFinish(t *testing.T) {
 			second := waiting.reply.Claims[0]
 			require.NoError(t, l.save(broken, second, 1))
 			broken.must(l.task, wire.Request{Op: wire.OpFail, Claim: &second})
-			holder = l.claim(withCopies)
 		}
 	})
 }
 
-func (l *leaseScript) save(c *client, claim wire.ClaimID, serial uint64) error {
-	return c.must(l.task, wire.Request{Op: wire.OpSettle, Shard: claim.Shard, Saves: []wire.Save{{Claim: claim.Secret, Serial: serial}}}).SaveErr(0)
+// newState returns the save of a state that no other has.
+func newState(claim wire.ClaimID, serial uint64, ran time.Duration) wire.Request {
+	save := wire.Save{Claim: claim.Secret, Serial: serial, RanMillis: uint64(ran.Milliseconds()), State: fmt.Append(nil, claim, serial)}
+	return wire.Request{Op: wire.OpSettle, Shard: claim.Shard, Saves: []wire.Save{save}}
 }
 
-func TestACopyThatWasMadeForSilenceYieldsToItsHoldersSave(t *testing.T) {
+func (l *leaseScript) save(c *client, claim wire.ClaimID, serial uint64) error {
+	return c.must(l.task, newState(claim, serial, 0)).SaveErr(0)
+}
+
+func (l *leaseScript) isInForce(claim wire.ClaimID) bool {
+	return l.worker.do(l.task, wire.Request{Op: wire.OpRenew, Space: l.space, Claim: &claim}).Code == ""
+}
+
+func TestTheRunThatSavesFirstKeepsItsJob(t *testing.T) {
 	playStragglers(t, func(l *leaseScript) {
 		holder, other := l.claim(withCopies), l.newClientAt(l.other)
 		l.claim(wire.Lease{})
@@ -209,9 +217,10 @@ func TestACopyThatWasMadeForSilenceYieldsToItsHoldersSave(t *testing.T) {
 		// Once the next copy has saved, the holder is behind it for good.
 		second = l.requireCopy(l.claimOrCopy(other), 10*time.Second)
 		require.NoError(t, l.save(other, second, 1))
-		require.True(t, errcode.Is(l.save(l.worker, holder, 3), errcode.Shadowed))
 		other.must(l.task, wire.Request{Op: wire.OpRelease, Claim: &second})
+		require.True(t, l.isInForce(holder))
 		require.True(t, errcode.Is(l.save(l.worker, holder, 3), errcode.ClaimLost))
+		require.EqualValues(t, 1, l.claimed(), "only the other job is left")
 	})
 }
 
@@ -223,7 +232,7 @@ func TestAHolderWhoseStateWasReplacedCostsNoTryAndDropsNoState(t *testing.T) {
 		l.worker.must(l.task, wire.Request{Op: wire.OpRelease, Claim: &first})
 		holder := l.claim(wire.Lease{SecondCopies: true, Tries: 2})
 		second := l.requireCopy(l.claimOrCopy(other), 10*time.Second)
-		require.NoError(t, l.save(other, second, 1)) // Like many programs, it first saves what it has loaded.
+		require.NoError(t, l.save(other, second, 1))
 
 		read := l.worker.do(l.task, wire.Request{Op: wire.OpGetState, Space: l.space, Claim: &holder, Value: &wire.Value{Serial: 1}})
 		l.worker.do(l.task, wire.Request{Op: wire.OpFail, Space: l.space, Claim: &holder})
@@ -234,59 +243,80 @@ func TestAHolderWhoseStateWasReplacedCostsNoTryAndDropsNoState(t *testing.T) {
 	})
 }
 
-// The job may be merely long, so its first copy must go on. The sick machine's run makes room for the next.
-func TestAFurtherCopyReplacesASickHolderAndNotItsCopy(t *testing.T) {
+// The worker has lost one race, but its other job may be merely long, or have just ended.
+func TestNoFurtherCopyReplacesAHolderThatIsNotOvertaken(t *testing.T) {
 	playStragglers(t, func(l *leaseScript) {
 		l.finish(l.claim(withCopies))
 		l.finish(l.claim(withCopies))
-		sick, healthy := l.worker, l.newClientAt(l.other)
-		sick.must(l.task, wire.Request{Op: wire.OpOut, Tuples: slices.Repeat(encode("job", 0), 2)})
+		healthy := l.newClientAt(l.other)
+		l.worker.must(l.task, wire.Request{Op: wire.OpOut, Tuples: slices.Repeat(encode("job", 0), 2)})
 		holders := []wire.ClaimID{l.claim(withCopies), l.claim(withCopies)}
 		l.pass(5 * time.Second)
 		won := l.requireCopy(l.claimOrCopy(healthy), 10*time.Second)
-		long := l.requireCopy(l.claimOrCopy(healthy), 10*time.Second)
+		l.requireCopy(l.claimOrCopy(healthy), 10*time.Second)
 		healthy.must(l.task, wire.Request{Op: wire.OpFinish, Claim: &won})
 		l.requireCopy(l.claimOrCopy(l.newClientAt(l.other)), 20*time.Second)
-
-		isInForce := func(claim wire.ClaimID) bool {
-			return healthy.do(l.task, wire.Request{Op: wire.OpRenew, Space: l.space, Claim: &claim}).Code == ""
-		}
-		l.require(isInForce(long) && !slices.ContainsFunc(holders, isInForce) && l.claimed() == 1, "the healthy run was given up", l.openCalls)
+		l.require(slices.ContainsFunc(holders, l.isInForce) && l.claimed() == 1, "the first run was given up", l.openCalls)
 	})
 }
 
-// A slow machine saves as often as a healthy one, so only a further copy can tell them apart.
-func TestALateJobMovesOnFromCopiesThatSaveAndAHungOneIsStillReplacedSoon(t *testing.T) {
+// savingStraggler finishes a job of a minute that saves, and claims the second.
+func (l *leaseScript) savingStraggler() wire.ClaimID {
+	first := l.claim(withCopies)
+	saver := l.keepSaving(l.worker, first, 0)
+	l.pass(time.Minute)
+	saver.isStopped = true
+	l.finish(first)
+	return l.claim(withCopies)
+}
+
+// A slow machine saves as often as a healthy one, and always sooner than its copy.
+func TestALateRunThatSavesIsAskedToHandOnButOnlyForAWorkerThatHasFinishedAJob(t *testing.T) {
 	playStragglers(t, func(l *leaseScript) {
-		first := l.claim(withCopies)
-		stop := l.keepSaving(l.worker, first, 0)
-		l.pass(time.Minute)
-		stop()
-		l.finish(first)
-		stop = l.keepSaving(l.worker, l.claim(withCopies), 0)
-		l.pass(time.Minute)
-		for hop, spent := 0, time.Minute; hop < 6; hop, spent = hop+1, spent*3/2 {
-			c := l.newClientAt(l.other)
-			claim := l.requireCopy(l.claimOrCopy(c), spent/2)
-			stop()
-			stop = l.keepSaving(c, claim, spent)
-		}
-		l.requireCopy(l.claimOrCopy(l.newClientAt(l.other)), 10*time.Minute)
-		l.requireCopy(l.claimOrCopy(l.newClientAt(l.other)), 20*time.Second)
+		holder := l.savingStraggler()
+		saver, unproven := l.keepSaving(l.worker, holder, 0), l.claimOrCopy(l.newClientAt(l.other))
+		l.pass(2 * time.Minute)
+		l.require(unproven.open() && saver.handOns == 0, "a run was stopped for a worker that may be hung", l.openCalls)
+		l.requireCopy(l.claimOrCopy(l.provenWorker(l.other, "healthy")), 10*time.Second)
+		l.pass(5 * time.Second)
+		l.require(saver.handOns == 1 && l.isInForce(holder), "the run was not asked once", l.openCalls)
 	})
+}
+
+// A copy may be on a slow machine too, and must then make room for the next.
+func TestALateJobMovesOnFromAHungHolderAndAHungCopyIsStillReplacedSoon(t *testing.T) {
+	playStragglers(t, func(l *leaseScript) {
+		hung, c := l.savingStraggler(), l.newClientAt(l.other)
+		second := l.requireCopy(l.claimOrCopy(c), 10*time.Second)
+		saver := l.keepSaving(c, second, time.Minute)
+		waiting := l.claimOrCopy(l.provenWorker(l.other, "healthy"))
+		l.pass(15 * time.Second)
+		l.require(waiting.open(), "a copy that saves was replaced", l.openCalls)
+		l.requireCopy(waiting, 15*time.Second)
+		l.pass(5 * time.Second)
+		l.require(!l.isInForce(hung) && l.isInForce(second) && saver.handOns == 1, "the job has not moved on", l.openCalls)
+
+		saver.isStopped = true
+		l.requireCopy(l.claimOrCopy(l.newClientAt(l.other)), 10*time.Second)
+		l.requireCopy(l.claimOrCopy(l.newClientAt(l.other)), 10*time.Second)
+	})
+}
+
+type steadySaver struct {
+	isStopped bool
+	handOns   int
 }
 
 // keepSaving saves every second, as a run that has resumed after so much time.
-func (l *leaseScript) keepSaving(c *client, claim wire.ClaimID, spent time.Duration) (stop func()) {
-	isStopped := false
+func (l *leaseScript) keepSaving(c *client, claim wire.ClaimID, spent time.Duration) *steadySaver {
+	saver := new(steadySaver)
 	l.Spawn(func(t *world.Task) {
-		for serial := uint64(1); !isStopped; serial++ {
-			save := wire.Save{Claim: claim.Secret, Serial: serial, RanMillis: uint64(spent.Milliseconds()) + 1000*serial}
-			c.must(t, wire.Request{Op: wire.OpSettle, Shard: claim.Shard, Saves: []wire.Save{save}})
+		for serial := uint64(1); !saver.isStopped; serial++ {
+			saver.handOns += len(c.must(t, newState(claim, serial, spent+time.Duration(serial)*time.Second)).HandOn)
 			t.Sleep(time.Second, time.Second)
 		}
 	})
-	return func() { isStopped = true }
+	return saver
 }
 
 // While a fleet shrinks, a job's copies are handed on again and again. A wait that doubled with each would outlast the campaign.
@@ -299,7 +329,6 @@ func TestCopiesThatAreHandedOnDoNotDelayTheNext(t *testing.T) {
 			require.NoError(t, l.save(c, second, 1))
 			c.must(l.task, wire.Request{Op: wire.OpSettle, Shard: second.Shard, Groups: []wire.Group{{Ending: wire.EndReturn, Claims: []uint64{second.Secret}}}})
 			c.forget(heldJob{claim: second})
-			l.claim(withCopies)
 		}
 		l.requireCopy(l.claimOrCopy(l.newClientAt(l.other)), 10*time.Second) // It hangs, as its holder does.
 		l.requireCopy(l.claimOrCopy(l.newClientAt(l.other)), 10*time.Second)

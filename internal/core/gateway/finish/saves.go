@@ -2,6 +2,7 @@ package finish
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -71,9 +72,14 @@ func (c *checkedSaves) appendTo(all command.Saves, request int) command.Saves {
 
 // unsaved returns all the refusals, once the shard has given its own.
 func (c *checkedSaves) unsaved(outcome *command.Outcome) []wire.Refusal {
-	refusals := c.refusals
+	refusals, serials := c.refusals, outcome.Serials
 	for _, unsaved := range outcome.Unsaved {
-		refusals = append(refusals, refusalOf(unsaved.Index, unsaved.Reason.Err()))
+		refusal := refusalOf(unsaved.Index, unsaved.Reason.Err())
+		if unsaved.Reason == command.SaveHasLowSerial {
+			refusal.Serial, serials = serials[0], serials[1:]
+			refusal.Message += fmt.Sprint(", which is ", refusal.Serial)
+		}
+		refusals = append(refusals, refusal)
 	}
 	slices.SortFunc(refusals, func(a, b wire.Refusal) int { return cmp.Compare(a.Index, b.Index) })
 	return refusals

@@ -146,7 +146,7 @@ func (o *settle) answered(outcome *command.Outcome, reader kernel.ClaimReader) {
 		o.dropHolds(outcome.LostGroups)
 		o.reportGroups(outcome, reply)
 		if o.saves != nil {
-			reply.Unsaved = o.saves.unsaved(outcome)
+			reply.Unsaved, reply.HandOn = o.saves.unsaved(outcome), outcome.HandOn
 		}
 		if o.stock != nil && o.stock.AnyAbove(0) {
 			o.stock.NoteGranted(o.shard, outcome)

@@ -4,6 +4,7 @@
 package scout
 
 import (
+	"cmp"
 	"container/list"
 	"maps"
 	"math"
@@ -65,17 +66,25 @@ type Offer struct {
 	// foundAt is when the scout first knew of it, and host is its holder's, if that is known.
 	foundAt time.Duration
 	host    string
+	// taker is the one that it has gone to.
+	taker straggler.Taker
 }
 
-// Command returns the one that makes an attempt on the offer.
-func (o *Offer) Command(attempt command.Request, lease wire.Lease) *command.ClaimCopy {
+// Command returns the one that makes an attempt on the offer, in a cluster of this version.
+func (o *Offer) Command(attempt command.Request, lease wire.Lease, version uint32) *command.ClaimCopy {
 	limits := o.scout.limits
-	return &command.ClaimCopy{Request: attempt, Holder: o.Holder, Replaces: o.Copy, Lease: lease, Yields: !limits.IsSlow(&o.Job), Ousts: limits.Ousts(&o.Job)}
+	return &command.ClaimCopy{
+		Request: attempt, Holder: o.Holder, Replaces: o.Copy, Lease: lease,
+		Yields: !limits.Relieves(&o.Job, o.taker), Ousts: limits.Ousts(&o.Job), IsProven: o.taker.HasFinished && version >= wire.Version7,
+	}
 }
 
 // Missed tells the scout that its list of that shard's jobs is stale, as it is when another gateway has the same.
+// The job goes last from then on. Its save may have a tag that no taker has, and must not keep others from their copies.
 func (o *Offer) Missed() {
-	o.scout.offers = slices.DeleteFunc(o.scout.offers, func(other *Offer) bool { return other.Shard == o.Shard })
+	s := o.scout
+	s.offers = slices.DeleteFunc(s.offers, func(other *Offer) bool { return other.Shard == o.Shard })
+	s.missedAt[o.Holder] = s.gateway.Now()
 }
 
 // Scouts are a gateway's.
@@ -100,6 +109,8 @@ type scout struct {
 	// offers are the jobs of the last round that have yet to find a taker, and slow has the workers that it found to be.
 	offers []*Offer
 	slow   straggler.Suspects
+	// missedAt is by holder, for the jobs of the last round.
+	missedAt map[uint64]time.Duration
 	// idleSince is when it first found a taker idle, and usedAt when it last had one.
 	idleSince, usedAt time.Duration
 	isOfferDue        bool
@@ -118,7 +129,7 @@ func (all *Scouts) Join(seat *Seat, space uint64, pattern string, taker Taker) {
 	}
 	s := all.all[key{space, pattern}]
 	if s == nil {
-		s = &scout{Scouts: all, key: key{space, pattern}, limits: straggler.Unknown}
+		s = &scout{Scouts: all, key: key{space, pattern}, limits: straggler.Unknown, missedAt: map[uint64]time.Duration{}}
 		all.all[s.key] = s
 		all.gateway.After(shortestPeriod, s.beginRound)
 	}
@@ -150,7 +161,7 @@ func (s *scout) beginRound() {
 	}
 	r := &round{scout: s, slow: straggler.Suspects{}}
 	ask := &command.FindStragglers{Query: command.Query{Space: s.key.space, Pattern: []byte(s.key.pattern)}, Limits: s.limits}
-	ask.SlowWorkers, ask.SickWorkers = s.slow.Lists()
+	ask.SlowWorkers = s.slow.List()
 	for _, shard := range oldest.Value.(Taker).Shards() {
 		if !g.Links.IsStuck(shard) {
 			r.calls = append(r.calls, g.Links.Call(shard, ask, func(a *command.Answer) { r.answered(shard, a) }))
@@ -175,7 +186,7 @@ func (r *round) answered(shard uint32, a *command.Answer) {
 	var found straggler.Findings
 	if a.Outcome.Status == command.Done && wire.Decode(a.Body, &found) == nil {
 		r.found.Add(&found)
-		r.slow.Add(found.SlowWorkers, found.SickWorkers)
+		r.slow.Add(found.SlowWorkers)
 		for _, job := range found.Behind {
 			r.offers = append(r.offers, &Offer{Shard: shard, Job: job, scout: r.scout, foundAt: r.scout.gateway.Now()})
 		}
@@ -198,7 +209,7 @@ func (r *round) end() {
 		}
 	}
 	offers := slices.DeleteFunc(r.offers, func(o *Offer) bool { return !limits.Wants(&o.Job) })
-	slices.SortFunc(offers, func(a, b *Offer) int { return straggler.Compare(a.Job, b.Job) })
+	s.order(offers)
 	s.describeHolders(offers, func() {
 		// A slot that has just become idle is served quickly, and one that stays so cheaply.
 		period := min(time.Duration(limits.Period())*time.Millisecond, g.Now()-s.idleSince)
@@ -208,6 +219,20 @@ func (r *round) end() {
 			period = 0
 		}
 		g.After(max(period, shortestPeriod, time.Duration(r.found.Spent.From(0))*restPerJob), s.beginRound)
+	})
+}
+
+// order puts first the jobs that are furthest behind, but for those on which an attempt has missed.
+func (s *scout) order(offers []*Offer) {
+	missedAt := map[uint64]time.Duration{}
+	for _, o := range offers {
+		if at, hasMissed := s.missedAt[o.Holder]; hasMissed {
+			missedAt[o.Holder] = at
+		}
+	}
+	s.missedAt = missedAt
+	slices.SortFunc(offers, func(a, b *Offer) int {
+		return cmp.Or(cmp.Compare(missedAt[a.Holder], missedAt[b.Holder]), straggler.Compare(a.Job, b.Job))
 	})
 }
 
@@ -260,11 +285,10 @@ func (s *scout) offer() (offered int) {
 			taker := s.takers.Front().Value.(Taker)
 			s.takers.MoveToBack(s.takers.Front())
 			w := taker.Worker()
-			_, isSlow := s.slow[w.ID]
-			seen := straggler.Taker{Worker: w.ID, SharesHost: w.Host == o.host, HasFinished: w.HasFinished, IsSlow: isSlow}
+			seen := straggler.Taker{Worker: w.ID, SharesHost: w.Host == o.host, HasFinished: w.HasFinished, IsSlow: s.slow[w.ID]}
 			if s.limits.Suits(&o.Job, seen, uint64((now-o.foundAt).Milliseconds())) && taker.IsIdle() {
 				if choices++; seen.Doubt(&o.Job) < leastDoubt {
-					chosen, leastDoubt = taker, seen.Doubt(&o.Job)
+					chosen, o.taker, leastDoubt = taker, seen, seen.Doubt(&o.Job)
 				}
 			}
 		}

@@ -39,3 +39,15 @@ func TestAJobThatHasLongWaitedStillPrefersAWorkerThatIsKnownToBeHealthy(t *testi
 		require.Equal(t, 1, next.copies)
 	}
 }
+
+func TestAJobThatNoTakerMayCopyHoldsUpNoOther(t *testing.T) {
+	all, only := New(Gateway{Now: func() time.Duration { return time.Hour }, After: func(time.Duration, func()) {}}), &idleTaker{}
+	all.Join(&only.seat, 1, "job", only)
+	s := only.seat.scout
+	offers := []*Offer{{Job: straggler.Job{Holder: 1, Spent: 10}, scout: s}, {Job: straggler.Job{Holder: 2, Spent: 20}, scout: s}}
+	s.order(offers)
+	require.EqualValues(t, 2, offers[0].Holder)
+	offers[0].Missed()
+	s.order(offers)
+	require.EqualValues(t, 1, offers[0].Holder)
+}

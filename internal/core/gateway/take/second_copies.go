@@ -34,7 +34,7 @@ func (t *openTake) seekCopy() {
 
 // claimCopy returns the command for the attempt that OfferCopy has proposed.
 func (t *openTake) claimCopy(take *command.Take) command.Command {
-	return t.offeredCopy.Command(take.Request, *take.Lease)
+	return t.offeredCopy.Command(take.Request, *take.Lease, t.Gateway.ClusterVersion())
 }
 
 func (t copyTaker) Shards() []uint32 { return t.KnownSpan().Shards() }

@@ -77,6 +77,9 @@ type Outcome struct {
 	ParkedGroups []uint32 `msg:"parked,omitempty"`
 	// Unsaved are the request's saves that were not stored.
 	Unsaved []Unsaved `msg:"unsaved,omitempty"`
+	// Serials has the stored one for each of those with SaveHasLowSerial. HandOn has the indexes of stored saves whose runs should hand their jobs on.
+	Serials []uint64 `msg:"serials,omitempty"`
+	HandOn  []uint32 `msg:"hand_on,omitempty"`
 }
 
 // LeavesNameOpen reports whether a named request with this outcome may still run when it is repeated.

@@ -606,8 +606,8 @@ func (z BagVersion) Msgsize() (s int) {
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(22)
+	var zb0001Mask uint32 /* 22 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -688,6 +688,14 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Unsaved == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
+	}
+	if z.Serials == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000
+	}
+	if z.HandOn == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -818,6 +826,22 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Unsaved", za0005)
 					return
 				}
+			}
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "serials"
+			o = append(o, 0xa7, 0x73, 0x65, 0x72, 0x69, 0x61, 0x6c, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Serials)))
+			for za0006 := range z.Serials {
+				o = msgp.AppendUint64(o, z.Serials[za0006])
+			}
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "hand_on"
+			o = append(o, 0xa7, 0x68, 0x61, 0x6e, 0x64, 0x5f, 0x6f, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.HandOn)))
+			for za0007 := range z.HandOn {
+				o = msgp.AppendUint32(o, z.HandOn[za0007])
 			}
 		}
 	}
@@ -1046,6 +1070,44 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "serials":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Serials")
+				return
+			}
+			if cap(z.Serials) >= int(zb0009) {
+				z.Serials = (z.Serials)[:zb0009]
+			} else {
+				z.Serials = make([]uint64, zb0009)
+			}
+			for za0006 := range z.Serials {
+				z.Serials[za0006], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Serials", za0006)
+					return
+				}
+			}
+		case "hand_on":
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HandOn")
+				return
+			}
+			if cap(z.HandOn) >= int(zb0010) {
+				z.HandOn = (z.HandOn)[:zb0010]
+			} else {
+				z.HandOn = make([]uint32, zb0010)
+			}
+			for za0007 := range z.HandOn {
+				z.HandOn[za0007], bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "HandOn", za0007)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1068,6 +1130,7 @@ func (z *Outcome) Msgsize() (s int) {
 	for za0005 := range z.Unsaved {
 		s += z.Unsaved[za0005].Msgsize()
 	}
+	s += 8 + msgp.ArrayHeaderSize + (len(z.Serials) * (msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize + (len(z.HandOn) * (msgp.Uint32Size))
 	return
 }
 

@@ -137,7 +137,7 @@ func TestEveryFreeKindCanBeSentAndThoseOfTheLogCanBeReplayed(t *testing.T) {
 	loggable := 0
 	for number := 128; number < Kinds; number++ {
 		kind := Kind(number)
-		if kinds[kind].empty != nil || kind == prefixSaves || kind == prefixAfresh {
+		if kinds[kind].empty != nil || kind == prefixSaves || kind == prefixAfresh || kind == prefixProven {
 			continue
 		}
 		kinds[kind].empty = func() Command { return &highKind{kind: kind} }

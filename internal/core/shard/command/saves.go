@@ -42,6 +42,9 @@ const (
 	SaveLacksValue
 	SaveKeepsTooMany
 	SaveWrongTag
+	// These need version 7, which no longer has SaveShadowed.
+	SaveOvertaken
+	SaveHasLowSerial
 )
 
 // Err returns what a client is told.
@@ -50,6 +53,10 @@ func (r SaveRefusal) Err() *errcode.Error {
 	switch r {
 	case SaveShadowed:
 		return errcode.New(errcode.Shadowed, "a second copy of the job is running, and only that may save")
+	case SaveOvertaken:
+		return errcode.New(errcode.ClaimLost, "a second copy of the job has saved first, so this run's claim has ended, which costs the job no try")
+	case SaveHasLowSerial:
+		return errcode.New(errcode.Conflict, "the state was not saved, since its serial is not above that of the claim's last save")
 	case SaveOverQuota:
 		return errcode.New(errcode.DiskFull, "the state does not fit in the space's quota"+isWhole)
 	case SaveDiskFull:
@@ -121,16 +128,16 @@ func (l *Message) Disposal() (d Disposal, err error) {
 	return d, err
 }
 
-// The arrays of a Settle and a Take are fixed by older releases. So their Saves and Afresh are encoded as a prefix,
-// which starts like a command of its own.
-const prefixSaves, prefixAfresh Kind = 128, 129
+// The arrays of a Settle, a Take and a ClaimCopy are fixed by older releases. So their Saves, Afresh and IsProven are
+// encoded as a prefix, which starts like a command of its own.
+const prefixSaves, prefixAfresh, prefixProven Kind = 128, 129, 130
 
 // prefix is what may stand in front of a command.
 //
 //msgp:ignore prefix
 type prefix struct {
-	saves  Saves
-	afresh bool
+	saves            Saves
+	afresh, isProven bool
 }
 
 func (t *Take) take() *Take { return t }
@@ -139,13 +146,15 @@ func prefixOf(c Command) (p prefix) {
 	switch c := c.(type) {
 	case *Settle:
 		p.saves = c.Saves
+	case *ClaimCopy:
+		p.isProven = c.IsProven
 	case interface{ take() *Take }:
 		p.afresh = c.take().Afresh
 	}
 	return p
 }
 
-func (p prefix) isEmpty() bool { return len(p.saves) == 0 && !p.afresh }
+func (p prefix) isEmpty() bool { return len(p.saves) == 0 && !p.afresh && !p.isProven }
 
 func (p prefix) append(dst []byte) []byte {
 	switch {
@@ -153,6 +162,8 @@ func (p prefix) append(dst []byte) []byte {
 		return wire.Append(msgp.AppendUint8(dst, uint8(prefixSaves)), p.saves)
 	case p.afresh:
 		return msgp.AppendUint8(dst, uint8(prefixAfresh))
+	case p.isProven:
+		return msgp.AppendUint8(dst, uint8(prefixProven))
 	}
 	return dst
 }
@@ -165,6 +176,8 @@ func cutPrefix(encoded []byte) (p prefix, rest []byte, err error) {
 		return p, rest, err
 	case prefixAfresh:
 		return prefix{afresh: true}, rest, nil
+	case prefixProven:
+		return prefix{isProven: true}, rest, nil
 	default:
 		return p, encoded, nil
 	}
@@ -174,6 +187,8 @@ func (p prefix) applyTo(c Command) {
 	switch c := c.(type) {
 	case *Settle:
 		c.Saves = p.saves
+	case *ClaimCopy:
+		c.IsProven = p.isProven
 	case interface{ take() *Take }:
 		c.take().Afresh = p.afresh
 	}

@@ -15,7 +15,7 @@ import (
 type FindStragglers struct {
 	Query
 	Limits straggler.Limits
-	// These are the workers that the last round has found on any shard.
+	// These are the workers that the last round has found on any shard. Only release 0.6 uses the second list.
 	SlowWorkers, SickWorkers []uint64
 }
 
@@ -25,10 +25,12 @@ type ClaimCopy struct {
 	Request
 	Holder, Replaces uint64
 	Lease            wire.Lease
-	// Yields lets the holder's next save end the copy, unless the copy has saved first.
+	// Yields is unset if the holder is to hand the job on at its next save. Before version 7, that holder may not save at all.
 	Yields bool
-	// Ousts ends the first claim instead of the second, which takes its place.
+	// Ousts ends the first claim instead of the second, which takes its place. From version 7, the second must have saved.
 	Ousts bool
+	// IsProven says that the worker has finished a job. It needs version 7.
+	IsProven bool `msg:"-"`
 	// Secret is the new claim's. The leader sets it.
 	Secret uint64
 }

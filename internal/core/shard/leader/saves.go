@@ -17,13 +17,13 @@ func (l *leader) getState(c *call, asked *command.GetState) {
 		return
 	}
 	switch saved := l.machine.SaveOf(claim); {
+	case l.machine.IsOvertaken(claim) && asked.Number != 0 && (saved == nil || saved.Number != asked.Number):
+		c.Become(&command.GiveWay{Space: asked.Space, Claim: asked.Claim})
+		l.propose(c)
 	case saved.RefusalOf(claim.Lease().Tag) != nil:
 		c.Answer(command.Refuse(saved.RefusalOf(claim.Lease().Tag)))
 	case asked.Number == 0:
 		c.Answer(command.Outcome{Status: command.Done, Notes: []wire.Note{{Saved: saved}}})
-	case l.machine.IsOvertaken(claim) && (saved == nil || saved.Number != asked.Number):
-		c.Become(&command.GiveWay{Space: asked.Space, Claim: asked.Claim})
-		l.propose(c)
 	case saved == nil || saved.Number != asked.Number:
 		c.Answer(command.Refuse(errcode.New(errcode.NoValue, "the job has no such save; a later one may have replaced it")))
 	case saved.IsPut():

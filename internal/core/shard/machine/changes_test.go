@@ -279,7 +279,7 @@ func TestACheckpointAfterASaveDoesNotWriteTheJobAgain(t *testing.T) {
 	r.checkpoint()
 	_, before := r.stored(packPrefix)
 	for serial := range uint64(6) {
-		require.Zero(t, r.storeSave(1, &command.Save{Claim: 1 + serial%2, Serial: 1 + serial, State: []byte("state")}))
+		require.Zero(t, r.storeSave(1, &command.Save{Claim: 1 + serial%2, Serial: 1 + serial, State: []byte("state")}, new(command.Outcome)))
 		if serial%3 == 2 {
 			r.checkpoint()
 		}

@@ -198,6 +198,11 @@ func (m *Machine) fail(claim *Claim, reason string, delayMillis uint64) (parked 
 
 // failTry is fail for a job that has so many tries.
 func (m *Machine) failTry(claim *Claim, reason string, delayMillis uint64, tries uint32) (parked bool) {
+	if m.Version() >= wire.Version7 {
+		if claim = m.answersForFailure(claim); claim == nil {
+			return false
+		}
+	}
 	if isConflict, parked := m.parkForTag(claim); isConflict {
 		return parked
 	}
@@ -223,9 +228,11 @@ func (m *Machine) failTry(claim *Claim, reason string, delayMillis uint64, tries
 	return false
 }
 
-// park reports false if the job runs on under another claim.
+// park ends both claims of a job. Before version 7, it reports false if the job runs on under the other.
 func (m *Machine) park(claim *Claim, note wire.Note) bool {
-	if m.endsOneOfTwo(claim, note, true) {
+	if m.Version() >= wire.Version7 {
+		m.endCopyOf(claim)
+	} else if m.outlastsLastTry(claim, note) {
 		return false
 	}
 	if note.AllowParked {
@@ -260,7 +267,7 @@ func (m *Machine) handBackForLater(claim *Claim, delayMillis uint64) {
 // handBack ends a claim, and stores a new tuple with the same fields. If comebacks is above 0, that tuple is
 // served ahead of its bag, for that many times in a row.
 func (m *Machine) handBack(claim *Claim, bag store.BagKey, note wire.Note, delayMillis uint64, comebacks uint8) {
-	if m.endsOneOfTwo(claim, note, false) {
+	if m.endsOneOfTwo(claim, note) {
 		return
 	}
 	if m.isOutOfTries(claim) && bag.Area() != wire.Parked {

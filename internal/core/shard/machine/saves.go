@@ -15,19 +15,18 @@ import (
 
 // This file decides who may save, and what a save means for a job's tries. Package saves keeps the states.
 
-// storeSaves runs the saves of the Settle's present request, and returns those that it has not stored.
-func (m *Machine) storeSaves(s *settling) (unsaved []command.Unsaved) {
+// storeSaves runs the saves of the Settle's present request, and notes in its outcome what their runs must know.
+func (m *Machine) storeSaves(s *settling, outcome *command.Outcome) {
 	for ; s.save < len(s.Saves) && int(s.Saves[s.save].Request) <= len(s.runs); s.save++ {
 		if save := &s.Saves[s.save]; int(save.Request) == len(s.runs) {
-			if reason := m.storeSave(s.Space(), save); reason != 0 {
-				unsaved = append(unsaved, command.Unsaved{Index: save.Index, Reason: reason})
+			if reason := m.storeSave(s.Space(), save, outcome); reason != 0 {
+				outcome.Unsaved = append(outcome.Unsaved, command.Unsaved{Index: save.Index, Reason: reason})
 			}
 		}
 	}
-	return unsaved
 }
 
-func (m *Machine) storeSave(space uint64, save *command.Save) (refusal command.SaveRefusal) {
+func (m *Machine) storeSave(space uint64, save *command.Save, outcome *command.Outcome) (refusal command.SaveRefusal) {
 	claim := m.ClaimIn(space, save.Claim)
 	if claim == nil {
 		return command.SaveClaimLost
@@ -35,10 +34,22 @@ func (m *Machine) storeSave(space uint64, save *command.Save) (refusal command.S
 	holder := m.holderOf(claim)
 	note := holder.Note()
 	put, sealed := m.sealedPutsOf(save)
+	isLow, isOvertaken := m.madeLastSave(claim) && save.Serial <= note.Saved.Serial, m.IsOvertaken(claim)
 	switch {
-	case m.madeLastSave(claim) && save.Serial <= note.Saved.Serial: // This state or a later one is stored.
-	case !m.maySave(claim):
+	case m.Version() < wire.Version7 && isLow:
+	case m.Version() < wire.Version7 && m.isShadowed(claim):
 		refusal = command.SaveShadowed
+	case isLow && save.Refusal != 0: // Its bytes may have been left out.
+		refusal = save.Refusal
+	case isLow && save.Serial == note.Saved.Serial && m.hasSameBytes(claim, save, put): // It is a repeat.
+	case isLow:
+		refusal, outcome.Serials = command.SaveHasLowSerial, append(outcome.Serials, note.Saved.Serial)
+	case m.Version() >= wire.Version7 && (isOvertaken || m.HasCopy(claim)) && len(sealed) == 0 && m.hasSameBytes(claim, save, put):
+		// Many programs save again what they have loaded, which must not stop the other run.
+	case isOvertaken:
+		m.noteGap(claim)
+		m.endOvertaken(claim) // That dooms its put.
+		return command.SaveOvertaken
 	case note.Saved.RefusalOf(claim.Lease().Tag) != nil:
 		refusal = command.SaveWrongTag
 	case save.Refusal != 0:
@@ -55,6 +66,9 @@ func (m *Machine) storeSave(space uint64, save *command.Save) (refusal command.S
 		for _, p := range sealed {
 			state.Sealed = append(state.Sealed, m.storeForSave(p))
 		}
+		if m.shouldHandOn(claim) {
+			outcome.HandOn = append(outcome.HandOn, save.Index)
+		}
 		note.Saved = m.saves.Replace(space, note.Saved, &state)
 		if m.beforeSave(claim, &note); note.Saved.HasAdvanced {
 			note.Failures -= note.Preemptions
@@ -67,6 +81,20 @@ func (m *Machine) storeSave(space uint64, save *command.Save) (refusal command.S
 		m.deleteLive(put)
 	}
 	return refusal
+}
+
+// hasSameBytes reports whether a save has the state that its job has already, and its run could resume that.
+func (m *Machine) hasSameBytes(claim *Claim, save *command.Save, put *putRecord) bool {
+	switch saved := m.SaveOf(claim); {
+	case saved == nil || save.Refusal != 0 || saved.RefusalOf(claim.Lease().Tag) != nil:
+		return false
+	case put != nil:
+		return m.saves.Has(claim.Bag().Space(), saved, nil, &put.Value)
+	case save.Put != 0: // An earlier copy of this save may have used the value up.
+		return saved.IsPut() && saved.Home == m.shard && saved.Put == save.Put
+	default:
+		return m.saves.Has(claim.Bag().Space(), saved, save.State, nil)
+	}
 }
 
 // sealedPutsOf returns the state that a save names, or nil, and its claim's other sealed values that are no states.
@@ -149,6 +177,10 @@ func hideUnlessParked(bag store.BagKey, page *command.Outcome) {
 
 // failPreempted is fail for a run that was stopped from outside. The job's next save takes that failure back.
 func (m *Machine) failPreempted(claim *Claim, reason string, delayMillis uint64) (parked bool) {
+	if m.Version() >= wire.Version7 && (claim.IsCopy() || m.IsOvertaken(claim)) {
+		m.handBackAhead(claim, claim.Note(), 0)
+		return false
+	}
 	if m.Version() >= wire.Version6 {
 		note := claim.Note()
 		note.Preemptions++

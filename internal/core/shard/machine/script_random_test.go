@@ -23,7 +23,7 @@ var randomSteps = []string{
 	"claim cNEW SPACE {|tries=2|tries=3} {||tag=v1} {|shared=yes}",
 	"claim cNEW SPACE {|tries=1} {||tag=v1}",
 	"claim cNEW",
-	"copy cNEW of=CLAIM {|tries=2} {||tag=v1} {|yields=yes}",
+	"copy cNEW of=CLAIM {|tries=2} {||tag=v1} {|relieves=yes} {|proven=yes}",
 	"copy cNEW of=CLAIM",
 	"save CLAIM {same|sNEW} {|large=yes}",
 	"save CLAIM sNEW {|large=yes}",
@@ -83,6 +83,17 @@ func (r *scriptRig) checkJobs(story string) map[string]bool {
 	return jobs
 }
 
+// states returns what each job would resume from.
+func (r *scriptRig) states() map[string]string {
+	states := map[string]string{}
+	for _, t := range r.everyTuple() {
+		if states[notation.Text(t.encoded)] = ""; t.note.Saved != nil {
+			states[notation.Text(t.encoded)] = r.stateOf(t)
+		}
+	}
+	return states
+}
+
 // Random scripts cross three features and more. They have no stated outcomes, so they check what holds after any step.
 func TestRandomScripts(t *testing.T) {
 	t.Parallel()
@@ -94,6 +105,7 @@ func TestRandomScripts(t *testing.T) {
 			random, plain, restarted := rand.New(rand.NewPCG(seed, 0)), newScriptRig(t, variant{}), newScriptRig(t, restarts)
 			var story string
 			var before map[string]bool
+			var states map[string]string
 			for i, last := 0, 0; i < 150; i++ {
 				text := plain.randomStep(random, &last)
 				if text == "" {
@@ -105,6 +117,14 @@ func TestRandomScripts(t *testing.T) {
 				require.Equal(t, outcome, restarted.play(s), story)
 				restarts.afterStep(restarted, i)
 				require.Equal(t, plain.describe(), restarted.describe(), story)
+
+				statesNow := plain.states()
+				for job, state := range states {
+					if now, exists := statesNow[job]; exists && now != state && s.verb != "save" && !strings.Contains(text, "afresh") {
+						require.Fail(t, "a state is lost", "%s had %s before the last of\n%s", job, state, story)
+					}
+				}
+				states = statesNow
 
 				after, ended := plain.checkJobs(story), 0
 				for job := range before {

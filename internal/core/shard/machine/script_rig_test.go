@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -55,7 +56,9 @@ type variant struct {
 	repeatsRequests bool
 	// isStrict gives every space a pause, a quota, a rate and a required tag. Only leaders enforce those,
 	// so a replica must keep them, and still apply whatever its leader has logged.
-	isStrict  bool
+	isStrict bool
+	// version is the one that the shards begin at, or 0 for the latest.
+	version   uint32
 	afterStep func(r *scriptRig, step int)
 }
 
@@ -107,7 +110,7 @@ func newScriptRig(t *testing.T, v variant) *scriptRig {
 	}
 	r.open()
 	t.Cleanup(r.close)
-	r.runOnAll(&command.Version{Number: wire.LatestVersion})
+	r.runOnAll(&command.Version{Number: cmp.Or(v.version, wire.LatestVersion)})
 	for _, space := range scriptSpaces {
 		p := policy.Policy{Space: space.id}
 		if jobs := signatureOf(parseShort("job(0)")); v.isStrict {

@@ -38,6 +38,10 @@ var scriptVerbs = map[string]func(*scriptRig, *step) string{
 	"heal": func(r *scriptRig, _ *step) string { r.isCutOff = false; return "ok" },
 	"show": func(r *scriptRig, _ *step) string { return r.show() },
 	"past": (*scriptRig).past,
+	"version": func(r *scriptRig, s *step) string {
+		r.runOnAll(&command.Version{Number: uint32(must(strconv.Atoi(s.args[0])))})
+		return "ok"
+	},
 }
 
 // operator is the client of all requests that are not a worker's.
@@ -240,7 +244,8 @@ func (r *scriptRig) claim(s *step) string {
 func (r *scriptRig) copy(s *step) string {
 	holder := r.claimNamed(s.option("of"))
 	c := scriptClaim{shard: holder.shard, space: holder.space, client: r.newSecret(), lease: s.lease()}
-	asked := &command.ClaimCopy{Request: r.request(c.space, c.client), Holder: holder.secret, Lease: c.lease, Yields: s.is("yields"), Secret: r.newSecret()}
+	asked := &command.ClaimCopy{Request: r.request(c.space, c.client), Holder: holder.secret, Lease: c.lease, Secret: r.newSecret()}
+	asked.Yields, asked.Ousts, asked.IsProven = !s.is("relieves"), s.is("ousts"), s.is("proven")
 	if name := s.option("replaces"); name != "" {
 		asked.Replaces = r.claimNamed(name).secret
 	}
@@ -346,7 +351,7 @@ func (r *scriptRig) delete(s *step) string {
 func (r *scriptRig) save(s *step) string {
 	c := r.claimNamed(s.args[0])
 	c.saves++
-	save := command.Save{Claim: c.secret, Serial: c.saves, State: []byte(s.args[1])}
+	save := command.Save{Claim: c.secret, Serial: cmp.Or(s.number("serial"), c.saves), State: []byte(s.args[1])}
 	if s.is("large") {
 		state, outcome := r.putValue(command.StateSpace(c.space), c, s.args[1])
 		if save.State, save.Put = nil, state.Value.Serial; outcome.Status != command.Done {
@@ -354,8 +359,13 @@ func (r *scriptRig) save(s *step) string {
 		}
 	}
 	outcome := r.send(c.shard, &command.Settle{Requests: []command.Settlement{{Request: r.request(c.space, c.client)}}, Saves: command.Saves{save}}, nil)
-	if len(outcome.Unsaved) > 0 {
+	switch {
+	case len(outcome.Serials) > 0:
+		return fmt.Sprint("not above ", outcome.Serials[0])
+	case len(outcome.Unsaved) > 0:
 		return string(outcome.Unsaved[0].Reason.Err().Code)
+	case len(outcome.HandOn) > 0:
+		return "hand on"
 	}
 	return statusOf(outcome)
 }

@@ -136,12 +136,17 @@ func TestScripts(t *testing.T) {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
 			var held []string
-			plain := newScriptRig(t, variant{})
+			var version uint32
+			if first := s.steps[0]; first.verb == "version" {
+				version = uint32(must(strconv.Atoi(first.args[0])))
+			}
+			plain := newScriptRig(t, variant{version: version})
 			for _, step := range s.steps {
 				require.Equal(t, step.expected, plain.play(step), "%s: %s", step.place, step.text)
 				held = append(held, plain.describe())
 			}
 			for name, v := range scriptVariants {
+				v.version = version
 				r := newScriptRig(t, v)
 				for i, step := range s.steps {
 					require.Equal(t, step.expected, r.play(step), "%s: %s, %s", step.place, step.text, name)

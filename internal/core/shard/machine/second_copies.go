@@ -15,19 +15,31 @@ import (
 // note, and it alone is counted and listed. The copy has a lease and values of its own, and takes the holder's place if that
 // ends first. So a job is finished, handed back or parked only through its last claim.
 //
-// A copy begins from the job's save, and only the copy may save while it runs, so each stored state descends from the one before.
-// Once it has saved, the holder may still finish, but can never save again. models/saves.pml checks all this.
+// A copy begins from the job's save. A save is stored if its run descends from the stored state, and otherwise ends that run's
+// claim at no cost, so none waits for the other run. A holder's save therefore ends its copy. A copy's save overtakes the holder,
+// which stays until its own next save, since it may be about to finish. models/saves.pml checks all this.
+// second_copies_v6.go has what differs before version 7.
 
 // claimCopy makes a second claim on a job, in place of the one that it may have.
 func (m *Machine) claimCopy(c *command.ClaimCopy, _ *command.Pick) command.Outcome {
 	holder, pair := m.ClaimIn(c.Space, c.Holder), m.copies.Of(c.Holder)
-	if holder == nil || !holder.run.lease.SecondCopies || !c.Lease.SecondCopies || wire.TagsConflict(holder.run.lease.Tag, c.Lease.Tag) ||
-		pair.Holder != c.Holder || pair.Copy != c.Replaces || pair.IsOutOfTries || m.hasMostClaims(c.Space) {
+	if holder == nil || !holder.run.lease.SecondCopies || !c.Lease.SecondCopies || pair.Holder != c.Holder || pair.Copy != c.Replaces || m.hasMostClaims(c.Space) {
 		return command.Outcome{Status: command.Missed}
 	}
-	if pair.HasSaved || c.Ousts && pair.Copy != 0 { // The earlier copy is the better run, or the one that the new one descends from.
+	isAllowed, ousts := holder.Saved().RefusalOf(c.Lease.Tag) == nil, c.Ousts && pair.HasSaved
+	if m.Version() < wire.Version7 {
+		isAllowed, ousts = weighCopyInVersion6(c, holder, pair)
+	}
+	if !isAllowed {
+		return command.Outcome{Status: command.Missed}
+	}
+	if ousts {
 		holder = m.copyOf(holder)
 		m.promoteCopy(holder, m.holderOf(holder).Note())
+	}
+	replaces := m.Version() >= wire.Version7 && m.HasCopy(holder)
+	if replaces {
+		m.endCopyUncounted(holder)
 	}
 	m.endCopyOf(holder)
 	// The tuple is cloned, or the copy would keep its holder's whole batch in memory.
@@ -36,12 +48,16 @@ func (m *Machine) claimCopy(c *command.ClaimCopy, _ *command.Pick) command.Outco
 	second := m.claims.get(c.Secret)
 	second.comebacks = holder.comebacks
 	m.claims.markAsCopy(second)
-	isPromoted, movesOn := holder.Secret() != c.Holder, c.Ousts && pair.HasSaved
-	if pair = m.pairOf(holder); isPromoted && !movesOn {
+	movesOn := c.Ousts && pair.HasSaved
+	if pair = m.pairOf(holder); ousts && !movesOn {
 		pair.Ended++
+	} else if replaces {
+		pair.Replaced++
 	}
-	if pair.Copy, pair.Yields, pair.KeptBefore = c.Secret, c.Yields, 0; holder.Saved() != nil {
-		pair.KeptBefore = holder.Saved().Kept
+	if pair.Copy, pair.Yields, pair.IsProven = c.Secret, c.Yields, c.IsProven; !pair.WasOvertaken {
+		if pair.KeptBefore = 0; holder.Saved() != nil {
+			pair.KeptBefore = holder.Saved().Kept
+		}
 	}
 	m.copies.Put(pair)
 
@@ -96,6 +112,7 @@ func (m *Machine) holderOf(claim *Claim) *Claim {
 // unpair is for a claim that is being removed. A holder takes its copy with it.
 func (m *Machine) unpair(claim *Claim) {
 	if pair := m.copies.Of(claim.Secret()); claim.IsCopy() {
+		pair.WasOvertaken = pair.IsOvertaken() && m.Version() >= wire.Version7
 		pair.Copy, pair.HasSaved, pair.Ended, pair.Copier, pair.EndedAt = 0, false, pair.Ended+1, claim.client, m.Stamp
 		m.copies.Put(pair)
 		return
@@ -125,7 +142,7 @@ func (m *Machine) promoteCopy(second *Claim, note wire.Note) {
 		m.saves.Taken(second.Bag().Space(), &note, -1)
 	}
 	m.removeClaim(holder)
-	pair.Holder, pair.Copy, pair.HasSaved = pair.Copy, 0, false
+	pair.Holder, pair.Copy, pair.HasSaved, pair.WasOvertaken, pair.HasFailed = pair.Copy, 0, false, false, false
 	m.copies.Put(pair)
 }
 
@@ -154,55 +171,102 @@ func (m *Machine) takeBackOtherClaim(claim *Claim) {
 	}
 }
 
-// keepProgress is for a claim that its worker hands on through no fault of the run. A copy that has saved first takes its holder's
-// place. It would otherwise count among the job's fruitless copies, each of which doubles the wait for the next.
-func (m *Machine) keepProgress(claim *Claim) {
-	if claim.IsCopy() && m.madeLastSave(claim) {
+// returnJob ends a claim that its worker hands on through no fault of the run. A copy that has saved
+// does not count among the job's fruitless ones, each of which doubles the wait for the next.
+func (m *Machine) returnJob(claim *Claim, delayMillis uint64) {
+	switch {
+	case !claim.IsCopy() || !m.madeLastSave(claim):
+	case m.Version() >= wire.Version7:
+		m.endCopyUncounted(m.holderOf(claim))
+		return
+	default:
 		m.endOtherClaim(claim)
+	}
+	m.handBackAhead(claim, claim.Note(), delayMillis)
+}
+
+func (m *Machine) endCopyUncounted(holder *Claim) {
+	if second := m.copyOf(holder); second != nil {
+		m.removeClaim(second)
+		pair := m.copies.Of(holder.Secret())
+		pair.Ended--
+		m.copies.Put(pair)
 	}
 }
 
 // endsOneOfTwo ends a claim without a result, and reports true, if its job has another. note is what that
-// ending makes of the job's note, and has an Error if it is the last try. A copy's ending costs
-// the job nothing. If the copy has saved, the job goes back with that state, from which its holder does not descend.
-func (m *Machine) endsOneOfTwo(claim *Claim, note wire.Note, isLastTry bool) bool {
-	second := m.copyOf(claim)
-	switch second {
-	case nil:
+// ending makes of the job's note. A copy's ending costs the job nothing.
+func (m *Machine) endsOneOfTwo(claim *Claim, note wire.Note) bool {
+	switch second := m.copyOf(claim); {
+	case second == nil:
 		return false
-	case claim:
-		holder, hasSaved := m.holderOf(second), m.madeLastSave(second)
-		if m.removeClaim(second); hasSaved {
-			kept := holder.Note()
-			kept.Copies = m.copies.Of(holder.Secret()).Ended // Otherwise such copies could stop every later holder at once.
-			m.handBackAhead(holder, kept, 0)
-		}
-	default:
+	case second != claim:
 		m.promoteCopy(second, note)
-		if pair := m.copies.Of(second.Secret()); isLastTry {
-			pair.IsOutOfTries = true
-			m.copies.Put(pair)
-		}
+	case m.Version() < wire.Version7 && m.madeLastSave(second):
+		m.endBoth(second)
+	default:
+		m.removeClaim(second)
 	}
 	return true
 }
 
-// IsOvertaken reports whether a claim's job has a copy that has saved since. That holds until the claim ends.
-func (m *Machine) IsOvertaken(claim *Claim) bool {
-	return !claim.IsCopy() && m.HasCopy(claim) && m.copies.Of(claim.Secret()).HasSaved
+// A holder that stays silent while copy after copy fails may be hung, with a job that can only be parked. It may as well be healthy
+// and long, beside a broken machine. So it is given up only when two have failed since the last save, and so many have ended
+// by themselves, with doubling waits that its successor inherits. A worker that has never finished a job is the likelier to be broken.
+const patienceWithProven, patienceWithUnproven = 6, 11
+
+// answersForFailure returns the claim whose try a failed run uses up. If there is none, it ends that run's claim and returns nil.
+func (m *Machine) answersForFailure(claim *Claim) *Claim {
+	if m.IsOvertaken(claim) { // Its failure says nothing of the state that the job has now.
+		m.endOvertaken(claim)
+		return nil
+	}
+	if !claim.IsCopy() {
+		return claim
+	}
+	holder := m.holderOf(claim)
+	pair, patience := m.copies.Of(holder.Secret()), uint32(patienceWithUnproven)
+	if pair.IsProven {
+		patience = patienceWithProven
+	}
+	hadFailed := pair.HasFailed
+	pair.HasFailed = true
+	m.copies.Put(pair)
+	if m.removeClaim(claim); pair.Ended < patience || !hadFailed {
+		return nil
+	}
+	note := m.noteWithCopies(holder)
+	note.Copies-- // Its successor outlasts two more failures, and so has twice its time.
+	m.replaceNote(holder, note)
+	return holder
 }
 
-// giveWay ends a run that can no longer begin. It would otherwise fail, which costs a try and may drop the copy's state.
+// noteWithCopies is for a holder that copies have stopped. They could otherwise stop every later holder as soon.
+func (m *Machine) noteWithCopies(holder *Claim) wire.Note {
+	note := holder.Note()
+	note.Copies = m.copies.Of(holder.Secret()).Ended
+	return note
+}
+
+// IsOvertaken reports whether a claim's run no longer descends from its job's save, since a copy has saved. That holds until the claim ends.
+func (m *Machine) IsOvertaken(claim *Claim) bool {
+	return claim.run.lease.SecondCopies && !claim.IsCopy() && m.copies.Of(claim.Secret()).IsOvertaken()
+}
+
+// endOvertaken ends such a claim at no cost. Its copy takes its place, or else the job goes to the front of its bag.
+func (m *Machine) endOvertaken(holder *Claim) {
+	pair := m.copies.Of(holder.Secret())
+	pair.Ended = max(pair.Ended, pair.Replaced) + 1
+	m.copies.Put(pair)
+	m.handBackAhead(holder, m.noteWithCopies(holder), 0)
+}
+
+// giveWay ends a run that can no longer begin, since the state that its claim names has been replaced.
 func (m *Machine) giveWay(c *command.GiveWay, _ *command.Decision) command.Outcome {
 	if claim := m.ClaimIn(c.Space, c.Claim); claim != nil && m.IsOvertaken(claim) {
-		m.promoteCopy(m.copyOf(claim), claim.Note())
+		m.handBackAhead(claim, claim.Note(), 0)
 	}
 	return command.ClaimLost()
-}
-
-// isOutOfTries reports whether an earlier holder has failed the last try of a claim's job.
-func (m *Machine) isOutOfTries(claim *Claim) bool {
-	return claim.run.lease.SecondCopies && m.copies.Of(claim.Secret()).IsOutOfTries
 }
 
 // SaveOf returns the last save of a claim's job, or nil.
@@ -210,19 +274,21 @@ func (m *Machine) SaveOf(claim *Claim) *wire.Saved { return m.holderOf(claim).Sa
 
 // madeLastSave reports whether the job's last save, and so its serial, is this claim's.
 func (m *Machine) madeLastSave(claim *Claim) bool {
-	if !m.HasCopy(claim) {
-		return claim.HasSaved()
+	if claim.IsCopy() {
+		return m.holderOf(claim).HasSaved() && m.copies.Of(claim.Secret()).HasSaved
 	}
-	return m.holderOf(claim).HasSaved() && m.copies.Of(claim.Secret()).HasSaved == claim.IsCopy()
+	return claim.HasSaved() && !m.IsOvertaken(claim)
 }
 
-// maySave reports whether a claim is the youngest on its job, or has only a copy that yields to it.
-func (m *Machine) maySave(claim *Claim) bool {
-	if !m.HasCopy(claim) || claim.IsCopy() {
-		return true
-	}
-	pair := m.copies.Of(claim.Secret())
-	return pair.Yields && !pair.HasSaved
+// shouldHandOn reports whether a claim that is about to save has a copy that was made to relieve it.
+func (m *Machine) shouldHandOn(claim *Claim) bool {
+	return !claim.IsCopy() && m.HasCopy(claim) && !m.copies.Of(claim.Secret()).Yields
+}
+
+// noteGap records how long a run has gone without a save.
+func (m *Machine) noteGap(claim *Claim) {
+	gap := m.describe(claim, m.ownTimeSince).Silence
+	m.noteInRecords(claim.Bag(), func(r *straggler.Record) { r.Saved(gap) })
 }
 
 // beforeSave notes which of a job's claims is about to store a save in this note. A holder's save ends its copy.
@@ -230,13 +296,16 @@ func (m *Machine) beforeSave(claim *Claim, note *wire.Note) {
 	if !claim.run.lease.SecondCopies {
 		return
 	}
-	gap := m.describe(claim, m.ownTimeSince).Silence
-	m.noteInRecords(claim.Bag(), func(r *straggler.Record) { r.Saved(gap) })
-	if !claim.IsCopy() {
+	switch m.noteGap(claim); {
+	case claim.IsCopy():
+	case m.Version() >= wire.Version7:
+		m.endCopyUncounted(claim)
+	default:
 		m.endCopyOf(claim)
 	}
 	before := m.copies.Of(claim.Secret())
 	pair := before
+	pair.HasFailed = false
 	if pair.HasSaved = claim.IsCopy(); pair.IsOutOfTries && note.Preemptions > 0 && note.Saved.HasAdvanced { // The save takes those tries back.
 		pair.IsOutOfTries, note.Error = false, ""
 	}
@@ -251,18 +320,18 @@ func (m *Machine) winJob(claim *Claim) {
 		return
 	}
 	run := m.describe(claim, m.ownTimeSince)
+	if m.IsOvertaken(claim) {
+		m.saves.DropKept(claim.Bag().Space(), claim.Saved(), m.copies.Of(claim.Secret()).KeptBefore)
+	}
 	var other *straggler.Job
 	if loser := m.otherClaim(claim); loser != nil {
 		other = new(m.describe(loser, m.ownTimeSince))
 		m.outrun.add(loser.Secret())
-		if pair := m.copies.Of(claim.Secret()); pair.HasSaved && !claim.IsCopy() {
-			m.saves.DropKept(claim.Bag().Space(), claim.Saved(), pair.KeptBefore)
-		}
 		m.endOtherClaim(claim)
 	}
 	m.noteInRecords(claim.Bag(), func(r *straggler.Record) {
 		if r.Finish(&run); other != nil {
-			r.Outrun(other, &run)
+			r.Outrun(other)
 		}
 	})
 }
@@ -294,9 +363,12 @@ func (m *Machine) DescribeRun(holder *Claim, now uint64) straggler.Job {
 	since := func(stamp uint64) uint64 { return now - min(now, stamp) }
 	job, pair := m.describe(holder, since), m.pairOf(holder)
 	job.Ended, job.Copier, job.Since = pair.Ended, pair.Copier, since(pair.EndedAt)
+	job.HasLostWorker = pair.WasOvertaken
 	if second := m.copyOf(holder); second != nil {
 		job.Copy, job.Copier, job.Since = second.Secret(), second.client, second.Age(now)
-		job.Silence = m.describe(second, since).Silence
+		if job.Silence = m.describe(second, since).Silence; m.Version() >= wire.Version7 {
+			job.Ended = pair.Replaced
+		}
 	}
 	return job
 }

@@ -96,7 +96,8 @@ func (m *Machine) endGroups(s *settling, r *command.Settlement) command.Outcome 
 	if s.decision.DiskFull && s.hasEffects(r) {
 		return m.DiskFull()
 	}
-	outcome, secrets := command.Outcome{Status: command.Done, Unsaved: m.storeSaves(s)}, s.Claims[s.claim:]
+	outcome, secrets := command.Outcome{Status: command.Done}, s.Claims[s.claim:]
+	m.storeSaves(s, &outcome)
 	for i := range r.Groups {
 		group := &s.Groups[s.group+i]
 		accepted, parked := m.endGroup(s, group, secrets[:group.Claims])
@@ -151,8 +152,7 @@ func (m *Machine) endGroup(s *settling, group *command.Group, secrets []uint64) 
 			m.takeBackOtherClaim(claim)
 			fallthrough
 		case group.Ending == wire.EndReturn:
-			m.keepProgress(claim)
-			m.handBackAhead(claim, claim.Note(), group.DelayMillis)
+			m.returnJob(claim, group.DelayMillis)
 		default:
 			m.handBack(claim, claim.Bag(), claim.Note(), group.DelayMillis, 0)
 		}

@@ -98,6 +98,20 @@ func (b *Book) Replace(space uint64, last *wire.Saved, state *State) *wire.Saved
 	return next
 }
 
+// Has reports whether a job's save, which may be nil, has these bytes. A large state is given by its value.
+func (b *Book) Has(space uint64, saved *wire.Saved, inline []byte, value *wire.Value) bool {
+	switch {
+	case saved == nil || saved.IsPut() != (value != nil):
+		return false
+	case value != nil:
+		return saved.Size == value.Size && bytes.Equal(saved.Hash, value.Hash)
+	case saved.Size != uint64(len(inline)) || saved.Sum != crc32.ChecksumIEEE(inline):
+		return false
+	}
+	record, _ := b.store.Get(space, StateKey(saved))
+	return bytes.Equal(record, wire.PieceTuple(inline))
+}
+
 // InlineBytes is the size of a small state, and 0 for a large one or nil.
 func InlineBytes(saved *wire.Saved) int64 {
 	if saved == nil || saved.IsPut() {

@@ -31,18 +31,28 @@ type Pair struct {
 	Holder uint64 `msg:"h"`
 	Copy   uint64 `msg:"c,omitempty"`
 	// HasSaved is set once that copy has saved, so that the holder no longer descends from the job's save.
-	HasSaved bool `msg:"s,omitempty"`
-	// KeptBefore is how many values the job's saves had kept when that copy began.
+	// WasOvertaken is set if an earlier copy has done so.
+	HasSaved     bool `msg:"s,omitempty"`
+	WasOvertaken bool `msg:"o,omitempty"`
+	// HasFailed is set if a copy has failed beside this holder since the last save.
+	HasFailed bool `msg:"x,omitempty"`
+	// KeptBefore is how many values the job's saves had kept when the holder last descended from them.
 	KeptBefore uint32 `msg:"k,omitempty"`
-	// Yields is that of the copy's command.
-	Yields bool `msg:"y,omitempty"`
+	// These are those of the copy's command.
+	Yields   bool `msg:"y,omitempty"`
+	IsProven bool `msg:"f,omitempty"`
 	// Ended counts the copies that have ended. Copier is the client of the last, and EndedAt the stamp of its end.
 	Ended   uint32 `msg:"n,omitempty"`
 	Copier  uint64 `msg:"w,omitempty"`
 	EndedAt uint64 `msg:"z,omitempty"`
-	// IsOutOfTries is set once a holder has failed the job's last try. The job is parked when its last claim ends.
+	// Replaced counts the copies that further ones have replaced. Before version 7, Ended does.
+	Replaced uint32 `msg:"r,omitempty"`
+	// IsOutOfTries is set once a holder has failed the job's last try before version 7. The job is parked when its last claim ends.
 	IsOutOfTries bool `msg:"p,omitempty"`
 }
+
+// IsOvertaken reports whether the holder no longer descends from the job's save.
+func (p Pair) IsOvertaken() bool { return p.HasSaved || p.WasOvertaken }
 
 // Table is one replica's.
 type Table struct {

@@ -135,7 +135,7 @@ func (b *copiedBag) handle(ctx context.Context, c *client, job shardline.Tuple) 
 	return shardline.Effects{Outs: []shardline.Tuple{{"result", b.name, job[1], job[2], claim.Failures, ref}}}, ctx.Err()
 }
 
-// save checks that a confirmed save is not behind one that was confirmed before it began. A holder's waits while its copy runs.
+// save checks that a confirmed save is not behind one that was confirmed before it began.
 func (b *copiedBag) save(ctx context.Context, job shardline.Tuple, progress int) {
 	var before int
 	b.withJob(job, func(j *copiedJob) { before = j.confirmed })

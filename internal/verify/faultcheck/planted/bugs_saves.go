@@ -8,7 +8,7 @@ var (
 	savesOnly     = []string{"--workloads=saves", "--ops=20000"}
 	falseProgress = []verdict.Promise{verdict.TrueProgress}
 
-	lateSaveWins    = []edit{{saveRulesFile, "save.Serial <= note.Saved.Serial:", "save.Serial == note.Saved.Serial:"}}
+	lateSaveWins    = []edit{{saveRulesFile, "save.Serial <= note.Saved.Serial,", "save.Serial == note.Saved.Serial,"}}
 	jobsShareAState = []edit{{savesFile, "store.BulkKey(saved.Record)", "store.BulkKey(saved.Record - 1)"}}
 	saveIsLeft      = []edit{{travelsFile, "if t.taken <= 0 ||", "if !t.isFinished ||"}}
 	lostRunSaves    = []edit{{saveRulesFile, "claim := m.ClaimIn(space, save.Claim)\n", "claim := m.ClaimIn(space, save.Claim)\n" +

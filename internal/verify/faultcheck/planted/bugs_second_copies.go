@@ -8,6 +8,8 @@ func inSimulatedCopies(says string) goTest {
 	return goTest{"./internal/verify/sim", "TestSecondCopies", says}
 }
 
+func inSickFleet(says string) goTest { return goTest{"./internal/verify/sim", "TestSickFleet", says} }
+
 var secondCopyBugs = []Bug{
 	{
 		Name:  "holder-outlives-its-copys-finish",
@@ -16,17 +18,17 @@ var secondCopyBugs = []Bug{
 	},
 	{
 		Name:  "copys-failure-costs-a-try",
-		edits: []edit{{secondCopiesFile, "\t\tif m.removeClaim(second); hasSaved {", "\t\tcharged := holder.Note()\n\t\tcharged.Failures += note.Failures\n\t\tm.replaceNote(holder, charged)\n\t\tif m.removeClaim(second); hasSaved {"}},
+		edits: []edit{{secondCopiesFile, "\thadFailed := pair.HasFailed\n", "\thadFailed, charged := pair.HasFailed, holder.Note()\n\tcharged.Failures++\n\tm.replaceNote(holder, charged)\n"}},
 		flags: []string{"--workloads=copies"}, breaks: []verdict.Promise{verdict.FairTries},
 	},
 	{
 		Name:  "holder-saves-beside-its-copy",
-		edits: []edit{{secondCopiesFile, "return pair.Yields && !pair.HasSaved", "return pair.Holder != 0"}},
+		edits: []edit{{saveRulesFile, "case isOvertaken:", "case false:"}},
 		test:  inSimulatedCopies("went back"),
 	},
 	{
-		Name:  "holder-outlives-a-copy-that-has-saved",
-		edits: []edit{{secondCopiesFile, "if m.removeClaim(second); hasSaved {", "if m.removeClaim(second); hasSaved && holder == nil {"}},
+		Name:  "holder-saves-after-a-copy-that-has-saved",
+		edits: []edit{{secondCopiesFile, "pair.WasOvertaken = pair.IsOvertaken() &&", "pair.WasOvertaken = false &&"}},
 		test:  inSimulatedCopies("went back"),
 	},
 	{
@@ -46,13 +48,28 @@ var secondCopyBugs = []Bug{
 	},
 	{
 		Name:  "hung-copy-is-never-replaced",
-		edits: []edit{{stragglerFile, "return job.Since>>job.Ended > l.Late+l.Late/2 || job.Silence>>job.Ended > l.Quiet", "return false"}},
+		edits: []edit{{stragglerFile, "return job.Since>>job.Ended > limit+limit/2", "return limit == 0"}},
 		test:  inSimulatedCopies("hung runs hold up the end"),
 	},
 	{
-		Name:  "sick-holder-outlasts-a-healthy-copy",
-		edits: []edit{{secondCopiesFile, " || c.Ousts && pair.Copy != 0", ""}},
-		test:  goTest{"./internal/verify/sim", "TestAFurtherCopyReplacesASickHolderAndNotItsCopy", "the healthy run was given up"},
+		Name:  "further-copy-replaces-the-holder",
+		edits: []edit{{secondCopiesFile, "== nil, c.Ousts && pair.HasSaved", "== nil, pair.Copy != 0"}},
+		test:  inSickFleet("has stopped a healthy run"),
+	},
+	{
+		Name:  "save-waits-for-a-copy",
+		edits: []edit{{saveRulesFile, "m.Version() < wire.Version7 && m.isShadowed(claim)", "m.isShadowed(claim)"}},
+		test:  inSickFleet("neither stored nor the end of its run"),
+	},
+	{
+		Name:  "last-try-is-from-the-start",
+		edits: []edit{{machineDir + "claims.go", "m.Version() < wire.Version7 && note.Failures+1", "note.Failures+1"}},
+		test:  inSickFleet("a confirmed state has vanished"),
+	},
+	{
+		Name:  "bad-job-stays-with-a-hung-holder",
+		edits: []edit{{secondCopiesFile, "pair.Ended < patience ||", "patience > 0 ||"}},
+		test:  inSickFleet("does not end"),
 	},
 	{
 		Name:  "failing-copies-never-wait",

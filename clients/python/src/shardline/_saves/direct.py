@@ -48,6 +48,7 @@ _POLL_SECONDS = 0.005
 _PASSING = Overloaded, OutcomeUnknown, Timeout, Unavailable
 _SHADOWED = "shadowed"
 _VERSION_WITH_SAVES = 6
+_HIGHEST_SERIAL = 2**63 - 1
 
 _born_at = time.monotonic()
 
@@ -77,6 +78,8 @@ class Saves:
         # The serials of the last save that was made, is not to wait, was stored and was refused.
         self._made = self._hurried = self._stored = self._refused = 0
         self._refusal: Exception | None = None
+        # It is added to the serials that are sent, to get above those of other processes.
+        self._lead = 0
         self._due_at = started_at + _period()
         self._sender = Transfer(client, None)
 
@@ -148,7 +151,7 @@ class Saves:
             if self._has_ended:
                 state.close()
                 raise ClaimLost("the job's claim has ended, so its state was not saved")
-            # By the wall clock, so that a process which is passed the job goes on above this one.
+            # By the wall clock, so that a process which is passed the job seldom has to send twice.
             serial = self._made = max(self._made + 1, time.time_ns() // 1000)
             self._replace_waiting(_Draft(serial, ran_ms, state))
             if hurry:
@@ -233,16 +236,22 @@ class Saves:
             return None
 
     def _send(self, draft: _Draft) -> None:
+        while refusal := self._offer(draft):
+            if not 0 < refusal.get("serial", 0) < _HIGHEST_SERIAL:
+                raise from_code(refusal["code"], refusal.get("message", ""))
+            self._lead = refusal["serial"] + 1 - draft.serial
+
+    def _offer(self, draft: _Draft) -> Message | None:
+        """Return the refusal, if the state is not stored."""
         shard, secret = self._claim
-        save = {"claim": secret, "serial": draft.serial, "ran_ms": draft.ran_ms}
+        save = {"claim": secret, "serial": draft.serial + self._lead, "ran_ms": draft.ran_ms}
         draft.state.seek(0)
         if len(head := draft.state.read(wire.INLINE_STATE_BYTES + 1)) <= wire.INLINE_STATE_BYTES:
             save["state"] = head  # type: ignore[assignment]
         else:
             save["value"] = self._sender.put_state(self._space, self._claim, draft.state)  # type: ignore[assignment]
         request = {"op": wire.SETTLE, "space": self._space, "shard": shard, "saves": [save]}
-        for refusal in self._sender.call(request).get("unsaved", ()):
-            raise from_code(refusal["code"], refusal.get("message", ""))
+        return next(iter(self._sender.call(request).get("unsaved", ())), None)
 
     def _note_failure(self, draft: _Draft, error: Exception) -> None:
         is_shadowed = isinstance(error, ShardlineError) and error.code == _SHADOWED

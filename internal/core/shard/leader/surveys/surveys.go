@@ -78,7 +78,7 @@ func (l *Leader) serve(c *kernel.Call, asked *command.FindStragglers) {
 	if asked.Limits != straggler.Unknown {
 		s.limits = asked.Limits
 	}
-	s.suspects.Add(asked.SlowWorkers, asked.SickWorkers)
+	s.suspects.Add(asked.SlowWorkers)
 	switch {
 	case !s.isWalking && l.Now() >= s.restUntil:
 		l.beginWalk(s, c.Space, tuple.MustParsePattern(slices.Clone(c.Pattern)))
@@ -118,7 +118,7 @@ func (l *Leader) beginWalk(s *shared, space uint64, pattern *tuple.Pattern) {
 
 func (l *Leader) describe(holder *machine.Claim) straggler.Job {
 	job := l.Machine.DescribeRun(holder, l.Links.Clock.Now())
-	job.HasLostWorker = l.needs.HasLostWorker(holder.Secret())
+	job.HasLostWorker = job.HasLostWorker || l.needs.HasLostWorker(holder.Secret())
 	return job
 }
 
