@@ -72,3 +72,20 @@ def test_a_worker_of_futures_starts_in_an_outage(trio):
                 assert pool.submit(pow, 2, 10).result(60) == 1024
         finally:
             worker.terminate()
+
+
+@pytest.mark.parametrize("loop", ["jobs", "work"])
+def test_trouble_does_not_use_up_the_time_for_a_first_job(space, proxy, behind_proxy, loop):
+    def answers():
+        yield {"code": "overloaded"}
+        yield {"verdict": {"ending": "no_jobs", "message": "its time has passed meanwhile"}}
+        space.out("job", 0)
+
+    verdicts = answers()
+    proxy.answer = lambda request: next(verdicts, None) if "judging" in request else None
+    if loop == "work":
+        behind_proxy.work(lambda job: None, *JOB, until_done=True)
+    else:
+        for job in behind_proxy.jobs(*JOB, until_done=True):
+            job.finish()
+    assert space.count(*JOB) == (0, 0, 0)

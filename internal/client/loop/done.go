@@ -73,7 +73,21 @@ func expectingJobs(until time.Time) wire.Judging {
 
 // AwaitCampaign is the wait of the command line, which expects jobs as a loop does.
 func (s *Space) AwaitCampaign(ctx context.Context, c *Campaign) (*wire.Verdict, error) {
-	return s.judge(ctx, 0, c, expectingJobs(time.Now().Add(firstJobWait)))
+	for firstJobsBy := time.Now().Add(firstJobWait); ; {
+		if verdict, err := s.judge(ctx, 0, c, expectingJobs(firstJobsBy)); !s.givesMoreTime(err, &firstJobsBy) {
+			return verdict, err
+		}
+	}
+}
+
+// givesMoreTime puts off the time for a first job, if that has ended a wait although the cluster's trouble may have held up the load.
+func (s *Space) givesMoreTime(err error, firstJobsBy *time.Time) bool {
+	trouble := s.Session.LastTrouble()
+	if !errors.Is(err, campaign.ErrNoJobs) || trouble == nil || !trouble.At.Add(firstJobWait).After(*firstJobsBy) {
+		return false
+	}
+	*firstJobsBy = trouble.At.Add(firstJobWait)
+	return true
 }
 
 // Wait is the wait of the library and HTTP, whose callers have written their jobs. It fails if
@@ -123,7 +137,7 @@ func (l *loop) awaitDone(ctx context.Context) error {
 	}
 	for {
 		err := l.insist(ctx, func() error { return l.awaitVerdict(ctx, firstJobsBy) })
-		if errors.Is(err, campaign.ErrNoJobs) && l.staysWithoutJobs() && pace.Sleep(ctx, joblessPause) {
+		if l.space.givesMoreTime(err, &firstJobsBy) || errors.Is(err, campaign.ErrNoJobs) && l.staysWithoutJobs() && pace.Sleep(ctx, joblessPause) {
 			continue
 		}
 		// Another request may have learnt of the space's new ID first.

@@ -19,6 +19,7 @@ from .._transport.retry import LONGEST_PAUSE, WAITS, insist_on
 from .._transport.wire import Message
 from ..errors import (
     Invalid,
+    NoJobs,
     NoSpace,
     Parked,
     ShardlineError,
@@ -226,7 +227,7 @@ class Campaign:
         if granted and options.until_done:
             self._space_id = call.request["space"]
         elif not granted and call.companion and call.companion.reply:
-            self._hear_verdict(call.companion.reply)
+            self._hear_verdict(call.companion.reply, call.troubled_at)
         return claims.without_stale_reads(granted, asked_at)
 
     def _request_verdict(self) -> Message:
@@ -241,12 +242,17 @@ class Campaign:
             has_claimed=self._space_id is not None,
         )
 
-    def _hear_verdict(self, reply: Message) -> None:
+    def _hear_verdict(self, reply: Message, troubled_at: float) -> None:
         """Keep parked jobs for later, since a broken worker is the graver error."""
         try:
             verdict.check(reply)
         except Parked as parked:
             self.parked = parked
+        except NoJobs as error:
+            if troubled_at + FIRST_JOB_SECONDS <= self._first_jobs_by:
+                raise
+            self._first_jobs_by = troubled_at + FIRST_JOB_SECONDS
+            raise Unavailable("the cluster's trouble may have held up the first job") from error
         self._has_seen_end = True
 
     def check_end(self) -> Steps[Counts | None]:

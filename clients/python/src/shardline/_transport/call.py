@@ -60,6 +60,8 @@ class Call(Generic[T]):
     # What a confirmed cancellation is reported as, if not as a time-out.
     if_cancelled: Message | ShardlineError | None = None
     companion: Call[Any] | None = None
+    # For a claim whose companion has ended it: when the client had last met the cluster's trouble.
+    troubled_at = -math.inf
     on_settled: Callable[[], object] | None = None
     # The space ID came from the cache, so it may be older than this call.
     cached_space = False

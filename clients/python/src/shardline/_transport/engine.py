@@ -68,6 +68,7 @@ class Engine:
         self.replaces_token: Callable[[], bool] = lambda: False
         # It is told when a call fails or waits by the cluster's fault, before the caller is.
         self.meet_trouble: Callable[[object], None] = ignore
+        self.troubled_at = -math.inf
         self.holdings = Holdings(clock, self._start_own, self._reconnect)
         self.closing = False
         self._is_stopped = False
@@ -634,7 +635,7 @@ class Engine:
 
         def answered() -> None:
             if not claim.ended and not wait.given_up:
-                claim.if_cancelled = wait.error or {}
+                claim.if_cancelled, claim.troubled_at = wait.error or {}, self.troubled_at
                 self._cancel(claim)
 
         wait = Call(dict(claim.until_done or {}), ignore)

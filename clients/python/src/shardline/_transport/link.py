@@ -94,8 +94,6 @@ class Link:
         self._engine = Engine(client_id, Clock(time.monotonic(), time.time()))
         self._engine.replaces_token = lambda: self._dialer.replaces_token()
         self._engine.meet_trouble = self.meet_trouble
-        # When a call last failed or waited by the cluster's fault.
-        self.troubled_at = -math.inf
         self._inbox: deque[Callable[[], object]] = deque()
         self._wake_reader, self._wake_writer = socket.socketpair()
         self._wake_writer.setblocking(False)
@@ -141,6 +139,10 @@ class Link:
         return self._engine.cluster_version
 
     @property
+    def troubled_at(self) -> float:
+        return self._engine.troubled_at
+
+    @property
     def connections(self) -> int:
         """How many there have been."""
         return self._engine.connections
@@ -152,7 +154,7 @@ class Link:
 
     def meet_trouble(self, trouble: object) -> None:
         """Note the cluster's trouble, which then costs the running job no try."""
-        self.troubled_at = time.monotonic()
+        self._engine.troubled_at = time.monotonic()
         if self._gate is not None:
             self._gate.tell_of_trouble(trouble)
 
