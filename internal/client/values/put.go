@@ -44,6 +44,11 @@ func (c Client) put(ctx context.Context, asked put) (wire.Value, error) {
 		if !errcode.Is(err, errcode.NoValue) {
 			return p.value, err
 		}
+		if p.claim != nil { // A put ends with its claim, but the shards of its pieces do not know why it has.
+			if _, why := c.LastSave(ctx, p.space, *p.claim); errcode.Is(why, errcode.ClaimLost) {
+				return p.value, why
+			}
+		}
 		if seeker, canSeek := p.source.(io.Seeker); canSeek {
 			if _, seekErr := seeker.Seek(-int64(p.value.Size), io.SeekCurrent); seekErr == nil {
 				continue

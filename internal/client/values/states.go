@@ -46,11 +46,6 @@ func unread(source io.Reader, head []byte) io.Reader {
 // whatever its answer. Unlike a job's other puts, it fails at once for lack of room.
 func (c Client) PutState(ctx context.Context, space uint64, claim wire.ClaimID, source io.Reader) (*wire.Value, error) {
 	value, err := c.put(ctx, put{space: space, claim: &claim, source: source, isState: true})
-	if errcode.Is(err, errcode.NoValue) { // A put ends with its claim, but the shards of its pieces do not know why it has.
-		if _, why := c.LastSave(ctx, space, claim); errcode.Is(why, errcode.ClaimLost) {
-			return nil, why
-		}
-	}
 	if err != nil {
 		return nil, err
 	}
