@@ -6,9 +6,12 @@ import math
 import os
 import time
 from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
 from typing import Any, TypeVar
 
 from .._log import warn
+from .._saves import may_resume
 from .._transport import lifecycle
 from .._transport.call import Call, Steps
 from .._transport.retry import insist_on
@@ -84,6 +87,10 @@ class JobLoop:
                 yield from self._judge.check_end()
                 return None
             job = new_job(granted[0], self)
+            if not may_resume(granted[0].saved, self.options.terms.get("tag", "")):
+                with suppress(ClaimLost):  # The failure parks it, and the cluster says why.
+                    yield from insist_on(partial(job._fail, "its save has another tag", None))
+                continue
             if not self._start_at_once(job):
                 gives_way_until = gives_way_until or time.monotonic() + _GIVE_WAY_SECONDS
                 try:
