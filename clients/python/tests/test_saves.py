@@ -15,7 +15,7 @@ from pathlib import Path
 import pytest
 
 import shardline
-from shardline._saves import files
+from shardline._saves import direct, files
 from shardline._transport import wire
 from shardline._values.transfer import Transfer
 from support import eventually
@@ -60,6 +60,57 @@ def test_a_claimed_job_resumes_from_its_newest_save(either_api, state):
     job.fail("once")
     assert not path.exists()
     assert saved(either_api.claim(*JOB)) == state + b"!"
+
+
+def test_a_process_whose_clock_is_behind_still_saves(space, shardline_cluster, monkeypatch):
+    space.out("job", 1)
+    job = space.claim(*JOB, detached=True, lease=60)
+    job.save(b"step 1", wait=True)
+    now = time.time_ns
+    monkeypatch.setattr(time, "time_ns", lambda: now() - 60 * 10**9)
+    with shardline.connect(shardline_cluster.addresses, space=space.name) as other:
+        resumed = other.resume(job.id)
+        resumed.save(LARGE, wait=True)
+        resumed.release()
+    assert saved(space.claim(*JOB)) == LARGE
+
+
+def test_a_value_that_is_put_after_the_last_save_goes_with_its_run(either_api, monkeypatch):
+    monkeypatch.setattr(direct, "_SHORTEST_PERIOD", 60)
+    either_api.out("job", 1)
+    job = either_api.claim(*JOB)
+    kept = job.put(b"before")
+    job.save(b"half")
+    job.put(b"after")
+    job.fail("once")
+    assert [value.ref for value in either_api.values()] == [kept]
+
+
+def test_work_keeps_no_value_that_was_put_after_the_last_save(space):
+    def step(job):
+        if job.saved is None:
+            job.save(LARGE, wait=True)  # The next must then rest.
+            job.save(b"half" + LARGE)
+            job.put(b"after")
+            raise ValueError
+
+    space.out("job", 1)
+    space.work(step, *JOB, until_done=True)
+    assert not list(space.values())
+
+
+def test_jobs_parks_those_whose_saves_have_another_tag(either_api):
+    either_api.out_many(("job", n) for n in range(6))
+    for job in [either_api.claim(*JOB, tag="v1") for _ in range(6)]:
+        job.save(b"half", wait=True)
+        job.release()
+    with pytest.raises(shardline.Parked):
+        next(iter(either_api.jobs(*JOB, tag="v2", until_done=True)))
+    assert [job.failures for job in either_api.parked(*JOB)] == [0] * 6
+    either_api.requeue(*JOB)
+    for job in either_api.jobs(*JOB, tag="v2", until_done=True):
+        assert saved(job) == b"half"
+        job.finish()
 
 
 def test_a_save_outlives_an_exception_and_a_program_that_is_stopped(space, spawn):

@@ -25,7 +25,7 @@ type Save struct {
 	Claim string
 	// Wait asks for an answer only once the cluster has stored the state.
 	Wait bool
-	// State ends with io.EOF only if it is whole.
+	// State ends with io.EOF only if it is whole. It is nil for a flush, which waits for the earlier saves.
 	State io.Reader
 }
 

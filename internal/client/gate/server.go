@@ -120,6 +120,9 @@ func (s *Server) serve(ctx context.Context, conn net.Conn, isTrusted bool) {
 			answer.Begin("synced")
 		case ok && m.Type == "save":
 			s.answerSave(ctx, slot, &parts{conn: conn, reader: reader, last: *m}, answer)
+		case ok && m.Type == "flush":
+			_ = s.save(ctx, Save{Slot: slot, Claim: m.Claim}) // The put that follows meets any error itself.
+			answer.Begin("flushed")
 		case ok && m.Type == "trouble":
 			s.hear(slot, errors.New(cmp.Or(m.Error, "its program gave no reason")))
 			answer.Begin("noted")

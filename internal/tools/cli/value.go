@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/client/gate"
 	"github.com/shardline/shardline/internal/protocol/claimid"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -40,6 +41,12 @@ func newValuePutCommand() *cobra.Command {
 		}
 		defer source.Close()
 		put := func(ctx context.Context, space bulk.Space, id uint64, claim *wire.ClaimID) error {
+			if worker := gate.NewClient(os.Getenv(gate.Variable)); worker != nil && claim != nil {
+				defer worker.Close()
+				if err := worker.Flush(ctx, *claimText); err != nil {
+					return err
+				}
+			}
 			ref, err := space.Values().Put(ctx, id, claim, untilDone(ctx, source))
 			if err != nil {
 				return err

@@ -19,6 +19,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/sys/pace"
 	"github.com/shardline/shardline/internal/tools/worker/process"
+	"github.com/shardline/shardline/internal/tools/worker/restart"
 	"github.com/shardline/shardline/internal/tools/worker/savefile"
 )
 
@@ -56,12 +57,14 @@ type running struct {
 	output   *cappedOutput
 	// saves is set once the job has shown that it saves.
 	saves bool
+	// file is the job's restart file, or nil.
+	file *restart.File
 }
 
 func (r *running) begin(handling context.Context, output *cappedOutput) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.handling, r.output, r.saves = handling, output, false
+	r.handling, r.output, r.saves, r.file = handling, output, false, nil
 }
 
 func (r *running) end() { r.begin(nil, nil) } //nolint:staticcheck // No job is running.
@@ -87,6 +90,28 @@ func (r *running) progressOf(claim string) (*progress.Run, error) {
 	return loop.ProgressOf(r.handling)
 }
 
+func (r *running) follow(file *restart.File) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.file = file
+}
+
+// flush waits until the cluster has answered all that the job with this claim has saved so far.
+func (r *running) flush(ctx context.Context, claim string) {
+	r.mu.Lock()
+	handling, file := r.handling, r.file
+	r.mu.Unlock()
+	if handling == nil {
+		return
+	}
+	if job, _ := loop.JobOf(handling); job.Handle().String() == claim {
+		if file != nil {
+			file.AwaitCapture(ctx)
+		}
+		job.Flush(ctx)
+	}
+}
+
 // killGrace is the time from SIGTERM to SIGKILL.
 func (r *running) killGrace() time.Duration {
 	r.mu.Lock()
@@ -103,6 +128,10 @@ func (r *running) killGrace() time.Duration {
 func (w *worker) save(ctx context.Context, save gate.Save) error {
 	if save.Slot >= len(w.slots) {
 		return errNotRunning
+	}
+	if save.State == nil {
+		w.slots[save.Slot].running.flush(ctx, save.Claim)
+		return nil
 	}
 	run, err := w.slots[save.Slot].awaitProgress(ctx, save.Claim)
 	if err != nil {

@@ -117,6 +117,7 @@ func (w *worker) resumeProgram(handling context.Context, cmd *exec.Cmd, scratch 
 		state.captures.close()
 		return nil, loop.Abort(err)
 	}
+	w.slots[slot].running.follow(state.file)
 	return state, nil
 }
 

@@ -667,6 +667,7 @@ class Job(BaseJob):
         self._run, self._drive = space._run, space._drive
 
     async def put(self, source: ValueSource, *, timeout: float | None = None) -> str:
+        await self._drive(self._flush_saves(timeout))
         return await _transferring(*self._prepare_put(source, timeout))
 
     async def save(

@@ -59,6 +59,7 @@ type File struct {
 	mu sync.Mutex
 	// doubted is the count of writes up to which a signal may have cut one short.
 	doubted uint64
+	looks   looks
 
 	// The rest belongs to whoever looks. handled is the last version that was captured or put back, and seen the last that was looked at.
 	handled, seen version
@@ -131,11 +132,14 @@ func (f *File) Poll(isUndisturbed func() bool) (stop func()) {
 			pause = max(lookEvery, pausesForEachCapture*time.Since(began))
 		}
 	})
-	return func() { close(stopped); polling.Wait() }
+	return func() { f.looks.areOver.Store(true); close(stopped); polling.Wait() }
 }
 
 func (f *File) lookWhileRunning(isUndisturbed func() bool) {
-	f.look(func() bool { return f.rested >= restLooks && isUndisturbed() })
+	number := f.looks.begun.Add(1)
+	if f.look(func() bool { return f.rested >= restLooks && isUndisturbed() }); !f.mayYetCapture() {
+		f.looks.settled.Store(number)
+	}
 }
 
 // LookLast captures the version that a program has left. It must not overlap Poll.

@@ -423,7 +423,7 @@ class BaseJob(Results):
         return self._own_saves(), new_transfer(self._client, None)
 
     def _flush_saves(self, timeout: float | None) -> Steps[None]:
-        """Store the newest state before the job goes back."""
+        """Store the newest state before the job goes back, or puts a value that is not for it."""
         if self._saves is not None and self._saves.pid == lifecycle.pid:
             yield from self._saves.flush(timeout)
 

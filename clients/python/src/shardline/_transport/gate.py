@@ -73,6 +73,14 @@ class Gate:
         with suppress(OSError):  # The worker is gone or stuck, and the call's own error says more.
             self._ask({"type": "trouble", "key": self._key, "error": str(trouble)}, _LEAST_SECONDS)
 
+    def flush(self, claim: str, timeout: float | None) -> None:
+        """Wait for the job's saves, since one that came after a put would keep its value."""
+        limit = (
+            _MOST_SECONDS if timeout is None else min(max(timeout, _LEAST_SECONDS), _MOST_SECONDS)
+        )
+        with suppress(OSError):  # The put meets the same trouble, or the worker is gone.
+            self._ask({"type": "flush", "key": self._key, "claim": claim}, limit)
+
     def _ask(self, question: wire.Message, timeout: float) -> None:
         try:
             connection, is_new = self._idle.pop(), False

@@ -90,7 +90,10 @@ class WorkJob(Results, InSlot):
         """Do what `Space.put` does, for a value that appears only if this job is finished."""
         self._check_open()
         space, claim = parse_claim_id(self._claim)[:2]
-        return new_transfer(self._client, timeout).put(space, source, claim)
+        transfer = new_transfer(self._client, timeout)
+        if worker := gate.Gate.of_this_process():
+            worker.flush(self._claim, timeout)
+        return transfer.put(space, source, claim)
 
     def save(self, state: Source, *, wait: bool = False) -> None:
         """Keep bytes, a file or a folder as the state from which the job's next run would start.
