@@ -5,6 +5,9 @@
  * may be unable to read any tuple, and may take later checkpoints between supplies. It may also be from a branch that
  * a recovery has given up. A supply covers any first part of a want.
  *
+ * With BULK, they are a space's bulk records instead (store/mend_bulk.go). Those have sizes of one or two, whose sum is kept
+ * in place of a count, and their numbers are always the shard's next.
+ *
  * Checked: a checkpoint that is installed has exactly the tuples that it had before the damage.
  *
  * Broken variants:
@@ -34,22 +37,34 @@ inline copy(to, from) {
 #define restartAt(c) c.appended
 #endif
 
+#ifdef BULK
+#define SIZE(t) ((t) == 0 -> 0 : 1 + (t) % 2)
+#define TAIL(c) c.appended
+#define nextNumber(c) c.appended
+#define hasBag(c) true
+#else
+#define SIZE(t) ((t) != 0)
+#define TAIL(c) c.tail
+#define nextNumber(c) (c.live == 0 -> restartAt(c) : c.tail)
+#define hasBag(c) (c.live > 0)
+#endif
+
 inline apply(c) {
     c.index++;
     if
     :: c.appended < NUMBERS ->
-        c.tail = (c.live == 0 -> restartAt(c) : c.tail);
+        c.tail = nextNumber(c);
         c.tuple[c.tail] = c.index + (c.isLost -> 100 : 0);
-        c.tail++; c.live++; c.appended++
+        c.live = c.live + SIZE(c.tuple[c.tail]); c.tail++; c.appended++
     :: c.appended < NUMBERS -> c.appended++ /* Another bag gets a tuple. */
-    :: select(i : 0 .. NUMBERS - 1); c.live = c.live - (c.tuple[i] != 0); c.tuple[i] = 0; i = 0
+    :: select(i : 0 .. NUMBERS - 1); c.live = c.live - SIZE(c.tuple[i]); c.tuple[i] = 0; i = 0
     fi
 }
 
 #ifdef ANY_TAIL
-#define supplies (source[at].live > 0)
+#define supplies hasBag(source[at])
 #else
-#define supplies (source[at].live > 0 && source[at].tail >= holeEnd)
+#define supplies (hasBag(source[at]) && TAIL(source[at]) >= holeEnd)
 #endif
 
 #ifdef ANY_INDEX
@@ -76,22 +91,22 @@ active proctype repair() {
     od;
     /* An attempt that is refused, or whose source cannot read a tuple, just stops. */
     do
-    :: d_step { next < own.tail && holeEnd <= next -> mended[next] = own.tuple[next]; found = found + (mended[next] != 0); next++ }
-    :: atomic { next < own.tail && holeEnd <= next -> select(holeEnd : next + 1 .. own.tail) }
+    :: d_step { next < TAIL(own) && holeEnd <= next -> mended[next] = own.tuple[next]; found = found + SIZE(mended[next]); next++ }
+    :: atomic { next < TAIL(own) && holeEnd <= next -> select(holeEnd : next + 1 .. TAIL(own)) }
     :: at = 1
     :: atomic {
         holeEnd > next && supplies && isSameIndex && isSameBranch ->
         sourceIndex = source[at].index;
         select(end : next + 1 .. holeEnd);
         do
-        :: next < end -> mended[next] = source[at].tuple[next]; found = found + (mended[next] != 0); next++
+        :: next < end -> mended[next] = source[at].tuple[next]; found = found + SIZE(mended[next]); next++
         :: else -> end = 0; break
         od
     }
 #ifdef NO_COUNT
-    :: next == own.tail -> break
+    :: next == TAIL(own) -> break
 #else
-    :: next == own.tail && found == own.live -> break
+    :: next == TAIL(own) && found == own.live -> break
 #endif
     od;
     atomic { for (i : 0 .. NUMBERS - 1) { assert(mended[i] == own.tuple[i]) }; i = 0 }

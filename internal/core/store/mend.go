@@ -24,6 +24,8 @@ type Mender struct {
 	resume []byte
 	// bags are those whose blocks are still to be copied.
 	bags []mendedBag
+	// bulk has the spaces whose bulk records are.
+	bulk []mendedBulk
 }
 
 type mendedBag struct {
@@ -47,6 +49,9 @@ func (m *Mender) Done() bool { return m.to.whole }
 
 // Want is nil, or else the next Step needs the answer of Supply to it.
 func (m *Mender) Want() []byte {
+	if len(m.bags) == 0 && len(m.bulk) > 0 {
+		return m.bulk[0].want()
+	}
 	if len(m.bags) == 0 || m.bags[0].holeEnd <= m.bags[0].next {
 		return nil
 	}
@@ -57,12 +62,18 @@ func (m *Mender) Want() []byte {
 // Step copies about maxBytes. All supplies must come from one checkpoint. After an error, abort the Importer.
 func (m *Mender) Step(supply []byte, maxBytes int) (err error) {
 	switch im := m.to; {
-	case m.Want() != nil:
+	case m.Want() != nil && len(m.bags) > 0:
 		err = m.fill(&m.bags[0], supply)
+	case m.Want() != nil:
+		err = m.fillBulk(&m.bulk[0], supply)
 	case len(m.kinds) == 0:
 		im.end()
 	case m.kinds[0] == kindShard:
-		m.kinds, err = m.kinds[1:], im.begin(m.from.record)
+		m.kinds, err = m.kinds[1:], cmp.Or(im.begin(m.from.record), m.listBulk())
+	case m.kinds[0] == kindBulk && len(m.bulk) > 0:
+		err = m.copyBulk(&m.bulk[0], im.unchecked+maxBytes)
+	case m.kinds[0] == kindBulk:
+		m.kinds = m.kinds[1:]
 	case m.kinds[0] != kindBlock:
 		err = m.copyPairs(maxBytes)
 	case len(m.bags) == 0:

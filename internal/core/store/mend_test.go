@@ -64,6 +64,36 @@ func (r *rig) spoil(fs vfs.FS, dir string, random *rand.Rand) {
 	}
 }
 
+// mend installs the shard that a damaged store has, with what another supplies, or returns why that was refused.
+func (r *rig) mend(dir string, other *Shard, stepBytes func() int) (mended *Shard, hadHoles bool, err error) {
+	source, err := other.Export()
+	require.NoError(r.tb, err)
+	remnant, err := r.engine.OpenRemnant(dir)
+	require.NoError(r.tb, err)
+	own, err := remnant.Export(1)
+	require.NoError(r.tb, err)
+	im, err := r.engine.Import(1)
+	require.NoError(r.tb, err)
+	for m := NewMender(own, im); err == nil && !m.Done(); {
+		var supply []byte
+		if m.Want() != nil {
+			hadHoles = true
+			supply, err = source.Supply(m.Want(), 5000)
+		}
+		if err == nil {
+			err = m.Step(supply, stepBytes())
+		}
+	}
+	if remnant.Close(); err != nil {
+		im.Abort()
+		return nil, hadHoles, err
+	}
+	r.engine.Install(im, func(s *Shard, failure error) { mended, err = s, failure })
+	r.settle()
+	require.NoError(r.tb, err)
+	return mended, hadHoles, nil
+}
+
 func TestAMendedCheckpointIsExactOrRefused(t *testing.T) {
 	filled := 0
 	for seed := range uint64(15) {
@@ -74,38 +104,13 @@ func TestAMendedCheckpointIsExactOrRefused(t *testing.T) {
 		damaged.spoil(fs, "damaged", random)
 		sizes.blockBytes = 3000
 		other := newRig(t, fs, "other", sizes)
-		source, err := other.playHistory(seed, []int{150, 149, 152, 60, 250}[seed%5], 40, removes).Export()
-		require.NoError(t, err)
-
-		r := newRig(t, fs, "new", sizes)
-		remnant, err := r.engine.OpenRemnant("damaged")
-		require.NoError(t, err)
-		own, err := remnant.Export(1)
-		require.NoError(t, err)
-		im, err := r.engine.Import(1)
-		require.NoError(t, err)
-		m, hadHoles := NewMender(own, im), false
-		for err == nil && !m.Done() {
-			var supply []byte
-			if m.Want() != nil {
-				hadHoles = true
-				supply, err = source.Supply(m.Want(), 5000)
-			}
-			if err == nil {
-				err = m.Step(supply, 1+random.IntN(50_000))
-			}
-		}
-		remnant.Close()
+		source := other.playHistory(seed, []int{150, 149, 152, 60, 250}[seed%5], 40, removes)
+		mended, hadHoles, err := newRig(t, fs, "new", sizes).mend("damaged", source, func() int { return 1 + random.IntN(50_000) })
 		if err != nil {
 			require.NotZero(t, seed%5, "a checkpoint of the same moment is refused: %v", err)
-			im.Abort()
 			continue
 		}
 		filled += int(flagNumber(hadHoles))
-		var mended *Shard
-		r.engine.Install(im, func(s *Shard, failure error) { mended, err = s, failure })
-		r.settle()
-		require.NoError(t, err)
 		require.True(t, string(want) == string(numberedTuples(mended)), "seed %d", seed)
 	}
 	require.Greater(t, filled, 3)

@@ -37,11 +37,14 @@ func (r *Remnant) Export(group uint32) (*Exporter, error) {
 // Close also ends the exports.
 func (r *Remnant) Close() { _ = r.disk.close() } // Nothing was written to it.
 
-// Supply answers a Mender's Want with about maxBytes of this checkpoint's tuples. It refuses
+// Supply answers a Mender's Want with about maxBytes of this checkpoint's tuples or bulk records. It refuses
 // unless the bag has been given all the wanted numbers, which the Mender relies on.
 func (x *Exporter) Supply(want []byte, maxBytes int) (supply []byte, err error) {
 	d := decoder{rest: want}
 	from, end, k := d.number(), d.number(), BagKey(d.bytes())
+	if !d.bad && len(k) == spaceBytes {
+		return x.supplyBulk(k.Space(), from, end, maxBytes)
+	}
 	if d.bad || len(k) < signatureStart {
 		return nil, errBadChunk
 	}

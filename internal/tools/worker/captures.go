@@ -4,6 +4,7 @@ import (
 	"io"
 
 	"github.com/shardline/shardline/internal/client/progress"
+	"github.com/shardline/shardline/internal/tools/worker/restart"
 )
 
 // captures saves the versions of one run's restart file.
@@ -20,7 +21,9 @@ type captures struct {
 
 func (c *captures) take(version io.Reader, wasRenamed bool) error {
 	run, err := c.progress()
-	if err != nil {
+	if err == errHasFilter { //nolint:errorlint // errors.Is would match any error of that code.
+		return restart.NotNow{Reason: err} // It may be only a passing pipeline, such as a test with grep.
+	} else if err != nil {
 		return err
 	}
 	c.run = run

@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/machine/base"
 	"github.com/shardline/shardline/internal/core/shard/machine/caps"
 	"github.com/shardline/shardline/internal/core/shard/machine/groups"
+	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -24,7 +25,7 @@ const (
 
 	// These are for large values. Only the first two belong to a space.
 	valuePrefix, piecePrefix                                = "Vv", "Vs"
-	putPrefix, fencePrefix, valueBytesPrefix, lastSerialKey = "Vp", "Vf", "Vb", "Vl"
+	putPrefix, fencePrefix, valueBytesPrefix, lastSerialKey = "Vp", "Vf", store.BulkBytesPrefix, "Vl"
 	// These are followed by the space whose buckets they hold.
 	notedPrefix, prioritiesPrefix, untriedPrefix = "Bn", "Bp", "Bg"
 )

@@ -65,7 +65,11 @@ func LuggageBytes(saved *wire.Saved) int {
 func (b *Book) Pack(space uint64, saved *wire.Saved) []byte {
 	b.travelOf(space, saved, -1)
 	luggage := command.Luggage{Saved: *saved, Kept: b.removeKept(space, saved)}
-	if !saved.IsPut() {
+	switch {
+	case saved.IsPut():
+	case saved.Size == 0: // A store that was mended may lack such a record.
+		luggage.State = wire.PieceTuple(nil)
+	default:
 		luggage.State, _ = b.store.Get(space, StateKey(saved))
 	}
 	b.removeState(space, saved)

@@ -12,6 +12,7 @@
 package restart
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -38,6 +39,11 @@ const (
 
 // errRestless says that a file is never still for long enough.
 var errRestless = errors.New("it is kept open, or rewritten more than once a second; have the program write it under another name and then rename it")
+
+// NotNow is how take refuses a version that is to be offered again. The user hears of its reason only if that lasts.
+type NotNow struct{ Reason error }
+
+func (n NotNow) Error() string { return n.Reason.Error() }
 
 // errDiskFull says why a write in place is doubted.
 var errDiskFull = errors.New("its disk is full, so it may be incomplete; set TMPDIR to a folder with room")
@@ -66,6 +72,8 @@ type File struct {
 	// renamed is what the last rename has brought. No event tells of a later write through a link.
 	renamed          version
 	rested, restless int
+	// putOff is the reason of the last capture's NotNow, or nil.
+	putOff error
 }
 
 // version is one content of the file.
@@ -143,7 +151,14 @@ func (f *File) lookWhileRunning(isUndisturbed func() bool) {
 }
 
 // LookLast captures the version that a program has left. It must not overlap Poll.
-func (f *File) LookLast(endedInOrder bool) { f.look(func() bool { return endedInOrder }) }
+// What has kept the last capture back can no longer be seen, so it stands.
+func (f *File) LookLast(endedInOrder bool) {
+	if f.putOff != nil {
+		f.refused(f.putOff)
+		return
+	}
+	f.look(func() bool { return endedInOrder })
+}
 
 // AroundSignal calls send, which signals the program, and notes which write that may cut short. No write begins meanwhile.
 func (f *File) AroundSignal(send func()) {
@@ -177,7 +192,7 @@ func (f *File) look(isVouchedFor func() bool) {
 		f.seen, f.rested = now, 0
 	}
 	if f.restless++; f.restless == restlessLooks {
-		f.refused(errRestless)
+		f.refused(cmp.Or(f.putOff, errRestless))
 	}
 	f.mu.Lock()
 	isDoubted := now.writes <= f.doubted
@@ -193,6 +208,10 @@ func (f *File) look(isVouchedFor func() bool) {
 		return
 	}
 	err := f.capture(now, wasRenamed)
+	notNow, isPutOff := errors.AsType[NotNow](err)
+	if f.putOff = notNow.Reason; isPutOff {
+		return
+	}
 	if errors.Is(err, errUnsettled) {
 		f.rested = 0
 		return

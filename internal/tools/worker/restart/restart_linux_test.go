@@ -320,3 +320,21 @@ func TestEveryVersionThatIsTakenIsOneThatARandomWriterCompleted(t *testing.T) {
 	}
 	require.Greater(t, taken, 40)
 }
+
+func TestAVersionThatIsPutOffIsOfferedAgainWhileItsProgramRuns(t *testing.T) {
+	r := newRun(t)
+	take, putOff := r.take, func(io.Reader, bool) error { return NotNow{io.ErrNoProgress} }
+	r.take = putOff
+	r.replace("1")
+	r.looks(3, true)
+	r.take = take
+	r.looks(1, true)
+	require.NoError(t, r.refusal)
+	r.take = putOff
+	r.replace("2")
+	r.looks(1, true)
+	r.take = take
+	r.LookLast(true)
+	r.hasTaken("1")
+	require.ErrorIs(t, r.refusal, io.ErrNoProgress)
+}
