@@ -12,9 +12,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 
 	"github.com/shardline/shardline/internal/protocol/connfile"
+	"github.com/shardline/shardline/internal/sys/durable"
 )
 
 // The files of a credentials folder.
@@ -33,7 +35,10 @@ type Folder string
 func (f Folder) Path(name string) string { return filepath.Join(string(f), name) }
 
 func (f Folder) write(name string, data []byte) error {
-	return renameio.WriteFile(f.Path(name), data, 0o600)
+	if err := renameio.WriteFile(f.Path(name), data, 0o600); err != nil {
+		return err
+	}
+	return durable.SyncDir(vfs.Default, string(f))
 }
 
 func (f Folder) writeNode(file nodeFile) error {
@@ -61,7 +66,7 @@ func (f Folder) Create(addrs, hosts []string, validity time.Duration) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(string(f), 0o700); err != nil {
+	if err := durable.MakeDir(vfs.Default, string(f)); err != nil {
 		return err
 	}
 	file := nodeFile{CA: string(authority.certificate), Certificate: string(node.certificate), Key: string(node.key)}

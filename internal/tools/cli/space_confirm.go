@@ -48,7 +48,7 @@ func (f *clientFlags) confirmDeletion(cmd *cobra.Command, name string) error {
 	return errors.New("nothing was deleted; --yes deletes without asking")
 }
 
-// describeContents returns "" only if the space is known to have no tuples.
+// describeContents returns "" only if there is no such space. Large values belong to no bag, so they are not counted.
 func describeContents(ctx context.Context, space bulk.Space, name string) (string, error) {
 	var spaces []admin.Space
 	err := callAdmin(ctx, space, admin.ListSpaces, &spaces)
@@ -68,9 +68,9 @@ func describeContents(ctx context.Context, space bulk.Space, name string) (strin
 	}
 	switch {
 	case all.Cut || len(all.Missing) > 0:
-		return "all tuples", nil
+		return "all tuples and large values", nil
 	case tuples > 0:
-		return plural(tuples, "tuple"), nil
+		return plural(tuples, "tuple") + " and any large values", nil
 	}
-	return "", nil
+	return "any large values", nil
 }

@@ -38,7 +38,7 @@ func TestATerminalIsAskedBeforeTuplesAreDeleted(t *testing.T) {
 				p, user := s.startOnTerminal("space", verb, s.space)
 				question, err := bufio.NewReader(user).ReadString(']')
 				require.NoError(s, err)
-				require.Equal(s, fmt.Sprintf("Delete 2 tuples in the space %q? [y/N]", s.space), question)
+				require.Equal(s, fmt.Sprintf("Delete 2 tuples and any large values in the space %q? [y/N]", s.space), question)
 				_, err = user.WriteString(answer)
 				require.NoError(s, err)
 				return p
@@ -55,11 +55,17 @@ func TestATerminalIsAskedBeforeTuplesAreDeleted(t *testing.T) {
 	runAll(t, map[string]func(*shell){
 		"empty": asks("empty"),
 		"drop":  asks("drop"),
-		"not with --yes or with no tuples": func(s *shell) {
+		"only a value": func(s *shell) {
+			ref := s.ok("value", "put", s.write("model", "weights"))
+			p, user := s.startOnTerminal("space", "drop", s.space)
+			_, err := user.WriteString("n\n")
+			require.NoError(s, err)
+			p.exits(2)
+			s.prints("weights", "value", "get", ref)
+		},
+		"not with --yes": func(s *shell) {
 			s.ok("out", `("job", 1)`)
 			p, _ := s.startOnTerminal("space", "empty", s.space, "--yes")
-			p.exits(0)
-			p, _ = s.startOnTerminal("space", "drop", s.space)
 			p.exits(0)
 		},
 	})

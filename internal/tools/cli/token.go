@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline/internal/client/session"
@@ -17,6 +19,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/connfile"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/server/auth"
+	"github.com/shardline/shardline/internal/sys/durable"
 	"github.com/shardline/shardline/internal/tools/bulk"
 )
 
@@ -191,14 +194,14 @@ func newTokenCreateCommand() *cobra.Command {
 	return cmd
 }
 
-// writeNewFile makes a file that only its owner can read, and replaces none.
+// writeNewFile makes a file that only its owner can read, and replaces none. It outlives a power cut.
 func writeNewFile(path string, data []byte) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
 	_, err = file.Write(data)
-	if err = errors.Join(err, file.Close()); err != nil {
+	if err = errors.Join(err, file.Sync(), file.Close(), durable.SyncDir(vfs.Default, filepath.Dir(path))); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
 	return nil
