@@ -40,8 +40,8 @@ type Run struct {
 	hurried, parting uint64
 	// lead is added to the serials that are sent. Only the save that is on its way uses it.
 	lead uint64
-	// hasSucceeded is set once the run only waits for its finish.
-	hasSucceeded bool
+	// hasSucceeded is set once the run only waits for its finish, and isRelieved once it has been asked to hand its job on.
+	hasSucceeded, isRelieved bool
 	// shadowings counts the saves that a second copy of the job has kept from being stored, which happens only before cluster version 7.
 	shadowings int
 	// unread is why the state from which the run starts could not be fetched.
@@ -61,8 +61,8 @@ type draft struct {
 	ranMillis uint64
 	// after is how long this run had lasted.
 	after time.Duration
-	// isFirst is set if the run has made none before.
-	isFirst bool
+	// isFirst is set if the run has made none before, and isFresh if it has left within freshFor.
+	isFirst, isFresh bool
 	// value is set once a large state has been put.
 	value *wire.Value
 	// hasLostValue is set once that has gone before its save, as it can in an outage. It is put once more.
@@ -156,7 +156,7 @@ func (r *Run) save(state State, isHurried bool) (serial uint64, err error) {
 		}
 	default:
 	}
-	if isHurried {
+	if isHurried || r.isRelieved {
 		r.hurried = r.made
 	}
 	s.schedule(r)
@@ -175,12 +175,15 @@ func (r *Run) noteMovement() {
 	}
 }
 
-func (r *Run) noteStored(serial uint64, shouldHandOn bool) {
+// noteStored hands the job on only after a fresh state. The work since an older one would be lost, and may be the job's last.
+func (r *Run) noteStored(d *draft, shouldHandOn bool) {
 	r.noteMovement()
-	if r.stored = serial; shouldHandOn && r.start.HandOn != nil {
-		r.parting = cmp.Or(r.parting, serial)
+	r.stored, r.isRelieved = d.serial, r.isRelieved || shouldHandOn && r.start.HandOn != nil
+	switch {
+	case r.isRelieved && d.isFresh:
+		r.parting = cmp.Or(r.parting, d.serial)
 		r.start.HandOn()
-	} else if r.parting > 0 && r.stored >= r.parting && r.start.Part != nil {
+	case r.parting > 0 && r.stored >= r.parting && r.start.Part != nil:
 		r.start.Part()
 	}
 }
@@ -205,6 +208,15 @@ func (r *Run) noteShadowed(serial uint64) {
 		r.parting = cmp.Or(r.parting, serial)
 		r.start.Part()
 	}
+}
+
+// beginSending returns the waiting state, which is nil if the run has ended.
+func (r *Run) beginSending(now time.Duration) *draft {
+	d := r.waiting
+	if r.waiting, r.sending, r.pacer.sentAt = nil, d, now; d != nil {
+		d.isFresh = time.Since(r.start.At)-d.after < freshFor
+	}
+	return d
 }
 
 func (r *Run) hurry() {

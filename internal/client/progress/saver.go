@@ -22,6 +22,8 @@ import (
 const (
 	// retryPause follows a save that the cluster could not take yet.
 	retryPause = 500 * time.Millisecond
+	// freshFor is how long a state may have waited, if its job is to be handed on with it.
+	freshFor = time.Second
 	// warnEvery is how often refusals are logged.
 	warnEvery = time.Minute
 	// closeWait is how long a connection that is being closed waits for states of which nothing gets through.
@@ -194,7 +196,7 @@ func (s *Saver) sendRound() {
 			continue
 		}
 		delete(s.small, r)
-		r.waiting, r.sending, r.pacer.sentAt = nil, r.waiting, now
+		r.beginSending(now)
 		shard := Claim{r.claim.Space, wire.ClaimID{Shard: r.claim.ID.Shard}}
 		q := requests[shard]
 		if len(q.runs) == limits.Saves || q.bytes+r.sending.size > limits.SavesBytes {
@@ -222,8 +224,7 @@ func (s *Saver) sendLarge(r *Run) {
 		return
 	}
 	s.mu.Lock()
-	d := r.waiting // It is nil if the run has just ended.
-	r.waiting, r.sending, r.pacer.sentAt = nil, d, s.age()
+	d := r.beginSending(s.age())
 	s.mu.Unlock()
 	var err error
 	release := func() { room.free.Release(size) }
@@ -305,7 +306,7 @@ func (s *Saver) hear(runs []*Run, errs []error, handOn []uint32) {
 		r.start.Meter.Answered(err == nil)
 		switch low, isLow := errors.AsType[wire.LowSerialError](err); {
 		case err == nil:
-			r.noteStored(d.serial, slices.Contains(handOn, uint32(i)))
+			r.noteStored(d, slices.Contains(handOn, uint32(i)))
 		case r.life.Err() != nil || errcode.Is(err, errcode.ClaimLost) || errcode.Is(err, errcode.NoSpace):
 			s.endRun(r)
 		case isLow && low.Stored < math.MaxInt64: // Another process has saved under this claim.

@@ -30,6 +30,7 @@ type fakeCluster struct {
 	refusal  error
 	states   map[uint64]wire.Save
 	requests int
+	handOn   []uint32
 	// linger is that of the last request.
 	linger time.Duration
 	logged []string
@@ -82,7 +83,7 @@ func (c *fakeCluster) Put(ctx context.Context, claim Claim, state io.ReadSeeker)
 func (c *fakeCluster) Save(linger time.Duration, _ uint64, _ uint32, saves []wire.Save) (errs []error, handOn []uint32) {
 	time.Sleep(c.latency)
 	c.with(func() {
-		c.requests, c.linger = c.requests+1, linger
+		c.requests, c.linger, handOn, c.handOn = c.requests+1, linger, c.handOn, nil
 		for i, save := range saves {
 			if errs = append(errs, c.refusal); save.Value != nil {
 				save.State = save.Value.Hash
@@ -94,7 +95,7 @@ func (c *fakeCluster) Save(linger time.Duration, _ uint64, _ uint32, saves []wir
 			}
 		}
 	})
-	return errs, nil
+	return errs, handOn
 }
 
 func (c *fakeCluster) Fetch(context.Context, Claim, *wire.Saved, io.Writer) error { return c.refusal }
@@ -230,6 +231,24 @@ func TestACopysFirstStateAndThoseOfARunThatHasSucceededLeaveOnlyIfAskedFor(t *te
 		require.NoError(t, done.Flush(t.Context()))
 		time.Sleep(time.Hour)
 		require.Equal(t, []int{2, 1}, []int{c.stored(1), c.stored(3)})
+	})
+}
+
+func TestAJobIsHandedOnOnlyWithAFreshState(t *testing.T) {
+	forEachSize(t, func(t *testing.T, c *fakeCluster, state func(int) State) {
+		time.Sleep(time.Hour) // A state then waits for the pace.
+		var isHandedOn atomic.Bool
+		r := c.begin(1, Start{HandOn: func() { isHandedOn.Store(true) }})
+		c.with(func() { c.handOn = []uint32{0} })
+		require.NoError(t, r.Save(state(1)))
+		time.Sleep(time.Minute)
+		require.Equal(t, 1, c.stored(1))
+		require.False(t, isHandedOn.Load() || r.HasParted())
+
+		require.NoError(t, r.Save(state(2)))
+		time.Sleep(time.Second)
+		require.Equal(t, 2, c.stored(1))
+		require.True(t, isHandedOn.Load())
 	})
 }
 
