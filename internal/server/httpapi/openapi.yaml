@@ -685,7 +685,7 @@ paths:
       summary: Store the body as the saved progress of a claimed job.
       parameters:
         - {name: Shardline-Claim, in: header, description: The job's claim. It must be given., schema: {type: string}}
-        - {name: serial, in: query, required: true, description: Counts the claim's saves from 1., schema: {type: integer, minimum: 1}}
+        - {name: serial, in: query, required: true, description: Counts the claim's saves from 1. One that is too low is refused with conflict., schema: {type: integer, minimum: 1}}
         - {name: ran_ms, in: query, description: All the run time that the state embodies., schema: {type: integer, minimum: 0}}
       requestBody:
         content: {"*/*": {}}
