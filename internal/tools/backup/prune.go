@@ -48,7 +48,7 @@ func (t *Taker) makeRoom(ctx context.Context, h *history, now time.Time) error {
 	hasStrays := len(h.Instants) > 0 && len(folders) > len(h.Instants)
 	if h.Instants = h.Instants[first:]; first > 0 || hasStrays {
 		// A full disk has no room even for an index. Until it has, the old one lists instants that are gone.
-		if err := h.writeIndex(ctx); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		if err := h.writeIndex(ctx); isFull(err) {
 			return errors.Join(h.prune(ctx, folders), h.writeIndex(ctx))
 		} else if err != nil {
 			return err
@@ -58,6 +58,10 @@ func (t *Taker) makeRoom(ctx context.Context, h *history, now time.Time) error {
 		t.warn(fmt.Errorf("some old files could not be removed: %w", err))
 	}
 	return nil
+}
+
+func isFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
 }
 
 func (h *history) lists(folder string) bool {

@@ -3,6 +3,7 @@ package cli_test
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"os"
 	"slices"
@@ -300,4 +301,21 @@ func TestFollowersAndLoadsOutlastAnOutage(t *testing.T) {
 	s.until(func() bool { return s.ok("count", jobs) == "0" })
 	require.Equal(t, "wrote 4 tuples to out/", early.signal(syscall.SIGTERM).exits(0))
 	require.Equal(t, "wrote 10 tuples to late/", late.signal(syscall.SIGTERM).exits(0))
+}
+
+func TestADiskWithNoRoomForAnIndexIsPrunedToo(t *testing.T) {
+	t.Parallel()
+	s := ownCluster(t)
+	for range 3 {
+		s.ok("backup", "history")
+	}
+	full := s.command("sh", "-c", `trap '' XFSZ; ulimit -f 0; exec shardline backup history --keep 1ms`).start()
+	full.exits(2)
+	require.Contains(t, full.stderr.String(), "file too large")
+	manifests, err := fs.Glob(os.DirFS(s.dir), "history/*/instant.json")
+	require.NoError(t, err)
+	require.Len(t, manifests, 1)
+	s.ok("backup", "--verify", "history")
+	s.ok("backup", "history", "--keep", "1ms")
+	require.Len(t, strings.Fields(s.ok("backup", "--list", "history")), 2)
 }

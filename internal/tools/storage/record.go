@@ -92,11 +92,14 @@ func (r *Record) writeFile(ctx context.Context, text []byte) error {
 	} else if etag != "" && etag != r.etag {
 		return fmt.Errorf("%s: %w", r.file, ErrOvertaken)
 	}
-	r.etag = "text:" + string(text)
-	return Replace(ctx, r.file, 0o600, func(w io.Writer) error {
+	err := Replace(ctx, r.file, 0o600, func(w io.Writer) error {
 		_, err := w.Write(text)
 		return err
 	})
+	if err == nil {
+		r.etag = "text:" + string(text)
+	}
+	return err
 }
 
 // get returns no ETag for an object that does not exist.
