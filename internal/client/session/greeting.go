@@ -34,7 +34,7 @@ var errNoGreeting = errors.New("no greeting")
 func (s *Session) hello() wire.Hello {
 	hello := wire.Hello{Operator: s.config.Operator, Version: wire.Version, Client: s.id, Losses: true, Accounts: s.hasLoop.Load()}
 	if s.bound {
-		hello.ClusterVersion = s.version
+		hello.Cluster, hello.ClusterVersion = s.cluster, s.version
 	}
 	if !s.config.InProcess { // such a session serves other hosts' requests, and keeps them in the node's memory
 		hello.Host, hello.Process, hello.Resends, hello.Receipts, hello.Pauses = machineName(), uint32(os.Getpid()), true, true, true

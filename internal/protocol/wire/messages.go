@@ -22,6 +22,9 @@ type Hello struct {
 	FirstToken string `msg:"first_token,omitempty"`
 	// Claims are the claims that the client still holds, so that they stay alive.
 	Claims []ClaimID `msg:"claims,omitempty,limit=1048576"`
+	// Cluster is the one that the client began with, if any. A node of another, such as a restored one, ignores Claims.
+	// Nodes before release 0.7 ignore it.
+	Cluster uint64 `msg:"cluster,omitempty"`
 	// Number is higher than that of every connection which the client has made, and it has left all those. It may be absent.
 	Number uint32 `msg:"number,omitempty"`
 	// ClusterVersion is the highest that the client has been told. A node that has yet to

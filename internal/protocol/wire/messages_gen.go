@@ -310,8 +310,8 @@ func (z *Group) Msgsize() (s int) {
 func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(17)
-	var zb0001Mask uint32 /* 17 bits */
+	zb0001Len := uint32(18)
+	var zb0001Mask uint32 /* 18 bits */
 	_ = zb0001Mask
 	if z.Token == "" {
 		zb0001Len--
@@ -325,53 +325,57 @@ func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Number == 0 {
+	if z.Cluster == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.ClusterVersion == 0 {
+	if z.Number == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Machine == "" {
+	if z.ClusterVersion == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Host == "" {
+	if z.Machine == "" {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Process == 0 {
+	if z.Host == "" {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Operator == false {
+	if z.Process == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Resends == false {
+	if z.Operator == false {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Receipts == false {
+	if z.Resends == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Pauses == false {
+	if z.Receipts == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Confirms == false {
+	if z.Pauses == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Losses == false {
+	if z.Confirms == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Accounts == false {
+	if z.Losses == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000
+	}
+	if z.Accounts == false {
+		zb0001Len--
+		zb0001Mask |= 0x20000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -406,61 +410,66 @@ func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "cluster"
+			o = append(o, 0xa7, 0x63, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+			o = msgp.AppendUint64(o, z.Cluster)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "number"
 			o = append(o, 0xa6, 0x6e, 0x75, 0x6d, 0x62, 0x65, 0x72)
 			o = msgp.AppendUint32(o, z.Number)
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "cluster_version"
 			o = append(o, 0xaf, 0x63, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x5f, 0x76, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint32(o, z.ClusterVersion)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "machine"
 			o = append(o, 0xa7, 0x6d, 0x61, 0x63, 0x68, 0x69, 0x6e, 0x65)
 			o = msgp.AppendString(o, z.Machine)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "host"
 			o = append(o, 0xa4, 0x68, 0x6f, 0x73, 0x74)
 			o = msgp.AppendString(o, z.Host)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "process"
 			o = append(o, 0xa7, 0x70, 0x72, 0x6f, 0x63, 0x65, 0x73, 0x73)
 			o = msgp.AppendUint32(o, z.Process)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "operator"
 			o = append(o, 0xa8, 0x6f, 0x70, 0x65, 0x72, 0x61, 0x74, 0x6f, 0x72)
 			o = msgp.AppendBool(o, z.Operator)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "resends"
 			o = append(o, 0xa7, 0x72, 0x65, 0x73, 0x65, 0x6e, 0x64, 0x73)
 			o = msgp.AppendBool(o, z.Resends)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "receipts"
 			o = append(o, 0xa8, 0x72, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74, 0x73)
 			o = msgp.AppendBool(o, z.Receipts)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "pauses"
 			o = append(o, 0xa6, 0x70, 0x61, 0x75, 0x73, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.Pauses)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "confirms"
 			o = append(o, 0xa8, 0x63, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x73)
 			o = msgp.AppendBool(o, z.Confirms)
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "losses"
 			o = append(o, 0xa6, 0x6c, 0x6f, 0x73, 0x73, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.Losses)
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "accounts"
 			o = append(o, 0xa8, 0x61, 0x63, 0x63, 0x6f, 0x75, 0x6e, 0x74, 0x73)
 			o = msgp.AppendBool(o, z.Accounts)
@@ -549,6 +558,12 @@ func (z *Hello) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "cluster":
+			z.Cluster, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cluster")
+				return
+			}
 		case "number":
 			z.Number, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
@@ -635,7 +650,7 @@ func (z *Hello) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Hello) Msgsize() (s int) {
-	s = 3 + 8 + msgp.Uint32Size + 7 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Token) + 12 + msgp.StringPrefixSize + len(z.FirstToken) + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 7 + msgp.Uint32Size + 16 + msgp.Uint32Size + 8 + msgp.StringPrefixSize + len(z.Machine) + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.Uint32Size + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 7 + msgp.BoolSize + 9 + msgp.BoolSize + 7 + msgp.BoolSize + 9 + msgp.BoolSize
+	s = 3 + 8 + msgp.Uint32Size + 7 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Token) + 12 + msgp.StringPrefixSize + len(z.FirstToken) + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 8 + msgp.Uint64Size + 7 + msgp.Uint32Size + 16 + msgp.Uint32Size + 8 + msgp.StringPrefixSize + len(z.Machine) + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.Uint32Size + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 7 + msgp.BoolSize + 9 + msgp.BoolSize + 7 + msgp.BoolSize + 9 + msgp.BoolSize
 	return
 }
 

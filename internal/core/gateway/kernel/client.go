@@ -56,6 +56,9 @@ type Client struct {
 // Connect admits a client. If it is refused, the Welcome has a Code and there is no Client.
 func (g *Gateway) Connect(conn Conn, hello *wire.Hello) (*Client, wire.Welcome) {
 	view := g.Cluster.View()
+	if view != nil && hello.Cluster != 0 && hello.Cluster != view.ClusterID { // The client leaves once it has seen the welcome.
+		hello.Claims = nil
+	}
 	var refusal *errcode.Error
 	switch {
 	case hello.Version != wire.Version:

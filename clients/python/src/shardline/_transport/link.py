@@ -380,6 +380,8 @@ class Link:
         hello.update(resends=True, receipts=True, pauses=True, confirms=True)
         if self._engine.holdings.claims:
             hello["claims"] = claim_lists.for_hello(self._engine.holdings)
+        if self._dialer.cluster:
+            hello["cluster"] = self._dialer.cluster
         if self.cluster_version:
             hello["cluster_version"] = self.cluster_version
         return hello
