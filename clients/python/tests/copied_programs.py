@@ -1369,6 +1369,24 @@ PROGRAMS = {
             open("log", "w").close(), logging.log(25, "")
             return open("log").read()
     """,
+    "a namespace in a variable": """
+        import helper
+        settings = vars(helper)
+        def setup(): helper.FACTOR = 9
+        def compute(n): return settings["FACTOR"], settings["WEIGHTS"]
+    """,
+    "a wrapper that pickles by its name": """
+        # LIBRARY
+        import functools
+        class Cached:
+            def __init__(self, function): functools.update_wrapper(self, function)
+            def __call__(self, n): return self.__wrapped__(n)
+            def __reduce__(self): return self.__qualname__
+        # SCRIPT
+        import library
+        @library.Cached
+        def compute(n): return 2 * n
+    """,
     "a table of IDs": """
         atoms = [[6], [8]]
         charges = {id(each): 1 for each in atoms}

@@ -208,12 +208,13 @@ def _is_setter(change: Change) -> bool:
     return type(called) is FunctionType and bool(uses_of(called.__code__).assigned)
 
 
-def _changes_its_argument(called: object) -> bool:
+def _changes_its_argument(function: object) -> bool:
     """Return whether a function works on an object that it is given, and has no state to keep."""
-    code = getattr(function := namespace_of(called).get("__wrapped__", called), "__code__", None)
-    if type(function) is not FunctionType or not code or code.co_argcount < 2:
+    while "__wrapped__" in namespace_of(function):
+        function = vars(function)["__wrapped__"]
+    if type(function) is not FunctionType or function.__code__.co_argcount < 2:
         return False
-    uses, first = uses_of(code), code.co_varnames[0]
+    uses, first = uses_of(function.__code__), function.__code__.co_varnames[0]
     attributes = {name for owner, name in uses.attributes if owner == first} - {*dir(str), *dir({})}
     held = [function.__globals__.get(name) for name in uses.variables]
     is_stateless = not uses.assigned and all(e is None or callable(e) or is_module(e) for e in held)

@@ -164,7 +164,20 @@ def reduce(value: Any) -> Reduced | None:
         return None
     if issubclass(kind, BaseException):
         return exceptions.reduce(value)
-    return _keep_attributes(value) if kind.__dictoffset__ else None
+    if reduced := _keep_attributes(value) if kind.__dictoffset__ else None:
+        return reduced
+    if is_python(kind, "__getattr__") and not hasattr(kind, "__setstate__"):
+        # Pickle would ask the empty copy for `__setstate__`, which may never end.
+        reduced = value.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+        return (*reduced, _set_plainly) if type(reduced) is tuple and len(reduced) == 5 else None
+    return None
+
+
+def _set_plainly(value: Any, state: Any) -> None:
+    attributes, slots = state if type(state) is tuple else (state, {})
+    namespace_of(value).update(attributes or {})
+    for each in slots.items():
+        object.__setattr__(value, *each)
 
 
 def _keep_attributes(value: Any) -> Reduced | None:
@@ -174,10 +187,6 @@ def _keep_attributes(value: Any) -> Reduced | None:
     base = next((each for each in kind.__mro__ if each in _CONTAINERS), None)
     if base and base is not kind and owner in (object, base) and not hasattr(kind, "__setstate__"):
         return _reduce_container(value, base)
-    if owner is object and is_python(kind, "__getattr__") and not hasattr(kind, "__setstate__"):
-        # Pickle would ask the empty copy for `__setstate__`, which may never end.
-        make, arguments, state, *rest = value.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
-        return (make, arguments, (None, state), *rest, _set_both) if type(state) is dict else None
     if name_of(owner).startswith("pandas."):
         attributes = {name: each for name, each in attributes.items() if name[:1] != "_"}
     elif owner is object or (

@@ -384,6 +384,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 self._buffers.append(buffer)
                 is_writable = kind is not bytes and not buffer.readonly
                 return "buffer", len(self._buffers) - 1, is_writable
+        elif kind is dict and (name := self._program.names.get(id(value))):
+            self.reach.meet_namespace(name)
+            return "same", _call(receiver.namespace, name)
         elif kind is dict and _has_equal_keys(value):
             raise Unsendable("has keys that have become equal, which a copy would merge")
         return self._stand_in(value) if kind in sets.KINDS else None
@@ -570,6 +573,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if kind.__name__ == "TypeAliasType" and value.__module__ in self._program.own:
             make = functools.partial(kind, type_params=value.__type_params__)
             return make, (value.__name__, value.__value__)
+        is_wrapper = "__wrapped__" in namespace_of(value) and value.__module__ in self._program.own
+        if is_wrapper and type(value.__reduce_ex__(pickle.HIGHEST_PROTOCOL)) is str:
+            return object.__new__, (kind,), vars(value)
         if id(value) in kinds.per_process:
             return objects.reduce(value)
         if client and issubclass(kind, Client):  # Its token must not be stored.

@@ -149,6 +149,11 @@ class Reach(Digester):
         self.codes.add((code, trigger))
         self._read_code(code, namespace.get("__package__"), home)
 
+    def meet_namespace(self, module: str) -> None:
+        self._homes.add(module)
+        self._import(module)
+        self._guess(module, self.program.own[module])
+
     def _read_code(self, code: CodeType, package: str | None, home: str | None) -> None:
         uses = uses_of(code)
         self.names |= uses.names
