@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/client/values"
 	"github.com/shardline/shardline/internal/protocol/claimid"
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/verify/faultcheck/verdict"
 )
 
@@ -116,9 +117,24 @@ func (j *savedJob) saveSome(held *claim) {
 		j.possible = [][]byte{state}
 		j.Add("saves confirmed", 1)
 		if serial > 0 && oneIn(2) {
-			j.save(held, serial, j.newState()) // This stands for an earlier save that was held up.
+			j.saveLate(held, serial)
 		}
 	}
+}
+
+// saveLate stands for an earlier save that was held up. It must be refused, though release 0.6 confirms it.
+func (j *savedJob) saveLate(held *claim, serial uint64) {
+	c := j.client()
+	send, mustRefuse := saveRequest(c, held, serial, j.newState()), valueClient(c).Session.ClusterVersion() >= wire.Version7
+	c.insist("save late", []any{j.job, serial}, func(ctx context.Context) (any, error) {
+		size, err := send(ctx)
+		if _, isRefused := errors.AsType[wire.LowSerialError](err); isRefused {
+			return size, nil
+		} else if err == nil && mustRefuse {
+			j.Violate(verdict.TrueProgress, "a save of %v with the low serial %d was confirmed", j.job, serial)
+		}
+		return size, err
+	})
 }
 
 func (j *savedJob) saveWithoutClaim(ended *claim) {
