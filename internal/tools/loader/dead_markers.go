@@ -138,7 +138,7 @@ func (l *load) supersedes(ctx context.Context, m seenMarker, record inputRecord)
 
 // sharedPlans returns the earlier plans that the load's files start with.
 func (l *load) sharedPlans() (plans []*plan) {
-	for id := range l.owned {
+	for id := range l.owners {
 		if p := l.ledger.plans[id]; p != nil {
 			plans = append(plans, p)
 		}

@@ -253,10 +253,19 @@ func (l *load) appendTuple(dst, values []byte, number uint64) []byte {
 	return append(dst, values[start:]...)
 }
 
-func (f *file) baseName() string { return filepath.Base(f.source.name) }
+// baseName is the name by which the file has namesakes. All pipes share one, whatever their paths.
+func (f *file) baseName() string {
+	if f.source.isPipe() {
+		return pipeName
+	}
+	return filepath.Base(f.source.name)
+}
 
 func (l *load) startComparison(ctx context.Context, f *file, earlier *ledger, s shape) {
 	f.past, f.compared = earlier.history(f.baseName(), s.pattern(l.name), l.Again), f.columnsAs(s)
+	if f.past.pipeFile = filepath.Base(f.source.name); !f.source.isPipe() {
+		f.past.folder = xxhash.Sum64String(filepath.Dir(f.source.name))
+	}
 	f.past.newFrom, f.past.newRows.spool = max(l.FromRow, 1)-1, l.spool
 	f.past.continues = func(cut *unendedRow) bool { return f.source.tail(ctx, cut.Size) == cut.Tail }
 }
@@ -288,7 +297,7 @@ func (l *load) compare(ctx context.Context, f *file) error {
 		return tabular.ErrChanged
 	}
 	past.ahead = nil // Each plan of a load makes a new list, and its files must not keep one each.
-	past.columns = len(f.places)
+	past.columns, past.marks = len(f.places), f.schema.Marks
 	past.respellable = !slices.IsSorted(f.places) ||
 		slices.ContainsFunc(l.shape.Fields, func(f field) bool { return f.Kind != tuple.String })
 	if f.unended && !f.growing {

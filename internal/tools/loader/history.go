@@ -2,6 +2,7 @@ package loader
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -16,10 +17,13 @@ import (
 // because the ledger may be read again.
 type history struct {
 	*ledger
-	file    string
-	pattern []byte
-	rows    uint64
-	again   bool
+	file string
+	// pipeFile is the name of a named pipe, under which releases before 0.7 recorded it. Otherwise it is file.
+	pipeFile string
+	folder   uint64
+	pattern  []byte
+	rows     uint64
+	again    bool
 
 	textDigest digest
 	trail      trail
@@ -38,8 +42,12 @@ type history struct {
 	respellable bool
 	columns     int
 
-	// belongsToOthers holds the plans that files of the same command start with.
-	belongsToOthers map[string]bool
+	marks tabular.Marks
+
+	// owners has, for each plan, the names of the command's files that start with it.
+	owners map[string]map[string]bool
+	// wasCleared, if set, knows the plans that the new rows were found not to overlap.
+	wasCleared func(*plan) bool
 
 	wasCompared func(*plan) bool
 	ahead       []*plan           // by Rows; those that the file has not passed
@@ -49,7 +57,7 @@ type history struct {
 
 func (l *ledger) history(file string, pattern []byte, again bool) *history {
 	return &history{
-		ledger: l, file: file, pattern: pattern, again: again, textDigest: newDigest(), trail: trail{digest: newDigest()},
+		ledger: l, file: file, pipeFile: file, pattern: pattern, again: again, textDigest: newDigest(), trail: trail{digest: newDigest()},
 		wasCompared: l.knowledge(), ahead: l.sorted, starts: map[string]uint64{}, found: map[uint64]bool{},
 	}
 }
@@ -144,7 +152,7 @@ func (h *history) longest() (longest *plan) {
 
 // draft returns a plan for all the file's rows.
 func (h *history) draft() *plan {
-	p := &plan{File: h.file, Pattern: h.pattern, Rows: h.rows, sketch: h.text, Values: new(h.values)}
+	p := &plan{File: h.file, Folder: h.folder, Pattern: h.pattern, Rows: h.rows, sketch: h.text, Values: new(h.values)}
 	p.Digest, p.Values.Digest = h.textDigest.sum(), h.trail.sum()
 	return p
 }
@@ -180,8 +188,9 @@ func (h *history) decide(o Options, run string, next uint64) ([]*plan, error) {
 	if err := h.checkUncertainPast(p); err != nil {
 		return nil, err
 	}
+	namesakes := h.namesakes(nil)
 	for _, old := range h.versions() {
-		if old.Run == run || h.belongsToOthers[old.ID] && h.starts[old.ID] == 0 {
+		if old.Run == run || h.starts[old.ID] == 0 && h.belongsToAnother(old, namesakes) {
 			continue
 		}
 		if err := h.conflict(old, o); err != nil {
@@ -196,7 +205,7 @@ func (h *history) decide(o Options, run string, next uint64) ([]*plan, error) {
 	}
 	// A number is used again only for the same row.
 	if same && base.From == 0 {
-		p.Offset = base.Offset
+		p.Offset, p.Hashes = base.Offset, base.Hashes
 	} else if o.Number {
 		p.Offset = next - p.From
 	}
@@ -256,17 +265,11 @@ func (h *history) alias(s shape) *plan {
 // Under one file name a few shared rows show that. Under another it takes the same next row after
 // the same earlier load, since a file of picked rows is a library of its own.
 func (h *history) versions() (versions []*plan) {
-	replaced, named := h.replaced(false), map[*plan]bool{}
-	for _, p := range h.sorted {
-		if p.File == h.file && !replaced[p.ID] {
-			for ; p != nil && !named[p]; p = h.plans[p.Base] {
-				named[p] = true
-			}
-		}
-	}
+	replaced := h.replaced(false)
+	namesakes := h.namesakes(func(p *plan) bool { return replaced[p.ID] })
 	for rowHash := range h.found {
 		for _, p := range h.remembered[rowHash] {
-			if !replaced[p.ID] && !slices.Contains(versions, p) && h.resembles(p, named[p]) {
+			if _, named := namesakes[p]; !replaced[p.ID] && !slices.Contains(versions, p) && h.resembles(p, named) {
 				versions = append(versions, p)
 			}
 		}
@@ -283,8 +286,14 @@ func (h *history) resembles(p *plan, named bool) bool {
 	if !named {
 		return bytes.Equal(p.Pattern, h.pattern) && p.From == h.newFrom && h.starts[p.Base] > 0 && theirs.First == own.First
 	}
-	// The same text has other values if later rows show that its numbers read another way.
-	return h.hasPartOf(theirs) || h.hasPartOf(&p.sketch)
+	return h.hasPartOf(theirs) || h.readsNumbersOtherwise(p) && h.hasPartOf(&p.sketch)
+}
+
+// readsNumbersOtherwise reports whether the file may have another decimal mark than p, as later rows can show.
+// Only then is a row of the same text and other values the same row. Old plans may not have recorded their mark.
+func (h *history) readsNumbersOtherwise(p *plan) bool {
+	own, theirs := cmp.Or(h.marks.Proved, h.marks.Assumed), cmp.Or(p.Marks.Proved, p.Marks.Assumed)
+	return own != 0 && own != theirs && (theirs != 0 || p.Hashes == "")
 }
 
 func (h *history) hasPartOf(s *sketch) bool {

@@ -90,8 +90,10 @@ type load struct {
 	shape shape
 	// settled is the shape of the files that a load has written before it has checked the rest.
 	settled *shape
-	// owned holds the earlier plans that its files start with.
-	owned map[string]bool
+	// owners has, for each earlier plan that some of its files start with, the names of those.
+	owners map[string]map[string]bool
+	// storedRows has the keys of the hashes that it has stored.
+	storedRows map[stretch]string
 	// given are the user's paths, and sources and results those of all their files. The results fill in as the load goes.
 	given   []string
 	sources []*source
@@ -116,7 +118,8 @@ type load struct {
 }
 
 func newLoad(given []string, o Options) *load {
-	l := &load{Options: o, given: given, name: o.As, run: rand.Text(), progress: io.Discard, owned: map[string]bool{}}
+	l := &load{Options: o, given: given, name: o.As, run: rand.Text(), progress: io.Discard}
+	l.owners, l.storedRows = map[string]map[string]bool{}, map[stretch]string{}
 	l.input, l.spool = newInput(l.run, given), &rowSpool{room: spoolMemory}
 	return l
 }
@@ -456,14 +459,14 @@ func (l *load) decideEach(ctx context.Context, next uint64) (fresh []*plan, err 
 	if err != nil {
 		return nil, err
 	}
-	if err := l.findOwned(ctx); err != nil {
+	if err := l.findOwners(ctx); err != nil {
 		return nil, err
 	}
 	taken := map[string]bool{}
-	readRows := sync.OnceValues(func() (map[string][]uint64, error) { return l.readRows(ctx) })
+	var planned []*file
 	for _, f := range l.files {
 		if err = l.compare(ctx, f); err == nil {
-			f.past.belongsToOthers = l.owned
+			f.past.owners = l.owners
 			f.parts, err = f.past.decide(l.Options, l.run, next)
 		}
 		if err == nil {
@@ -483,19 +486,19 @@ func (l *load) decideEach(ctx context.Context, next uint64) (fresh []*plan, err 
 		}
 		f.result.Earlier, f.result.Resumed = f.parts[0].From, f.parts[0].Run != l.run && l.ledger.plans[f.parts[0].ID] != nil
 		if p := f.parts[len(f.parts)-1]; l.ledger.plans[p.ID] == nil {
-			if err := cmp.Or(l.checkOverlap(f.past, p, readRows), l.checkMarks(f.schema.Marks)); err != nil {
+			if err := l.checkMarks(f.schema.Marks); err != nil {
 				return nil, f.fault(err)
 			}
 			p.Run, p.Shape, p.Marks, p.Recovery = l.run, new(l.shape), f.schema.Marks, l.recoveries.Last()
 			l.ledger.add(p)
-			fresh, next = append(fresh, p), max(next, p.Offset+p.Rows)
+			fresh, planned, next = append(fresh, p), append(planned, f), max(next, p.Offset+p.Rows)
 		}
 	}
-	return fresh, nil
+	return fresh, l.checkOverlaps(ctx, planned)
 }
 
-// findOwned notes the earlier plans that are accounted for, and so are no earlier version of another of the files.
-func (l *load) findOwned(ctx context.Context) error {
+// findOwners notes which files start with which earlier plans.
+func (l *load) findOwners(ctx context.Context) error {
 	if len(l.ledger.stored) == 0 {
 		return nil
 	}
@@ -504,7 +507,10 @@ func (l *load) findOwned(ctx context.Context) error {
 			return f.fault(err)
 		}
 		for id := range f.past.starts {
-			l.owned[id] = true
+			if l.owners[id] == nil {
+				l.owners[id] = map[string]bool{}
+			}
+			l.owners[id][f.baseName()] = true
 		}
 	}
 	return nil
@@ -526,7 +532,6 @@ func (l *load) noteOtherSchedules() {
 }
 
 // precedents returns the earlier plans whose shape the load should follow, its own files' first.
-// With Again, the load is free of the versions of its files that it replaces.
 func (l *load) precedents() []*plan {
 	var same, own, others []*plan
 	files, digests := map[string]bool{}, map[uint64]bool{}
@@ -546,7 +551,7 @@ func (l *load) precedents() []*plan {
 	}
 	slices.Reverse(same)
 	slices.Reverse(own)
-	isVoid := func(p *plan) bool { return replaced[p.ID] || l.Again && files[p.File] && !l.ledger.interrupted(p) }
+	isVoid := func(p *plan) bool { return replaced[p.ID] }
 	// A plan of release 0.1, or of a file without a header, would accept any columns in any order.
 	// So it counts only if no plan has named the columns of its bag, or if the load has no names either.
 	hasNames := func(p *plan) bool { return p.Shape != nil && p.Shape.hasNames() }

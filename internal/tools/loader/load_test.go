@@ -40,7 +40,11 @@ type lab struct {
 
 func startSpace(t *testing.T) bulk.Space {
 	cluster := clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 4})
-	s, err := session.Dial(t.Context(), session.Config{Addrs: cluster.Addrs()})
+	return dialSpace(t, session.Config{Addrs: cluster.Addrs()})
+}
+
+func dialSpace(t *testing.T, config session.Config) bulk.Space {
+	s, err := session.Dial(t.Context(), config)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = s.Close() })
 	id, err := s.SpaceID(t.Context(), "default")

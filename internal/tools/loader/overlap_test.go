@@ -59,9 +59,9 @@ func TestRowListsShareASpoolBeyondItsMemory(t *testing.T) {
 	}
 	require.NotZero(t, spool.size)
 	for i := range lists {
-		got, err := lists[i].sorted()
+		got, err := rowStream{each: lists[i].each}.collect()
 		require.NoError(t, err)
-		require.Equal(t, want[i], got)
+		require.Equal(t, rowSet(want[i]), got)
 	}
 }
 
@@ -71,6 +71,6 @@ func TestARowListNamesATemporaryFolderThatCannotBeWritten(t *testing.T) {
 	for i := range uint64(2000) {
 		list.add(i)
 	}
-	_, err := list.sorted()
+	_, err := rowStream{each: list.each}.collect()
 	require.ErrorContains(t, err, "TMPDIR")
 }

@@ -12,8 +12,10 @@ import (
 // plan is the loading of rows From to Rows of one file. A plan of no rows is an alias: it says
 // that the rows of its base have also been seen under this file's name.
 type plan struct {
-	ID      string `json:"id"`
-	File    string `json:"file"` // without its folder
+	ID   string `json:"id"`
+	File string `json:"file"` // without its folder
+	// Folder is the hash of the file's folder. It is 0 for a pipe, and before release 0.7.
+	Folder  uint64 `json:"folder,omitempty"`
 	Pattern []byte `json:"pattern"`
 	From    uint64 `json:"from,omitempty"`
 	Rows    uint64 `json:"rows"`
@@ -22,6 +24,8 @@ type plan struct {
 	// The plan's own sketch goes by the rows' text. Releases before 0.3 kept none of their Values.
 	sketch
 	Values *sketch `json:"values,omitempty"`
+	// Hashes is the key under which the space has all its rows. Release 0.6 used the plan's ID.
+	Hashes string `json:"hashes,omitempty"`
 	// Unended is set if the last row had no line end, and so may have been written only in part.
 	Unended *unendedRow `json:"unended,omitempty"`
 	// Replaces are earlier plans of versions of the file, which no longer matter.

@@ -55,22 +55,7 @@ func (r *rowList) each(visit func(packed []byte) error) error {
 	return visit(r.recent)
 }
 
-func (r *rowList) sorted() (hashes []uint64, err error) {
-	hashes = make([]uint64, 0, (len(r.chunks)+1)*chunkBytes/8)
-	err = r.each(func(packed []byte) error {
-		hashes = appendHashes(hashes, packed)
-		return nil
-	})
-	slices.Sort(hashes)
-	return hashes, err
-}
-
-func appendHashes(hashes []uint64, packed []byte) []uint64 {
-	for ; len(packed) >= 8; packed = packed[8:] {
-		hashes = append(hashes, binary.LittleEndian.Uint64(packed))
-	}
-	return hashes
-}
+func (r *rowList) count() uint64 { return uint64(len(r.chunks)*chunkBytes+len(r.recent)) / 8 }
 
 // rowSpool holds the chunks of all the files of one command, which are read in parallel.
 type rowSpool struct {

@@ -13,6 +13,7 @@ import (
 	"net/http/httputil"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 
@@ -42,6 +43,14 @@ type source struct {
 
 // pipeName is the name that all pipes share.
 const pipeName = "stdin"
+
+// descriptorPath is how Linux names an open file beside /dev/fd.
+var descriptorPath = regexp.MustCompile(`^/proc/[^/]+/fd/\d+$`)
+
+// isPipe also holds for a file that is known only by its descriptor, as redirected input is.
+func (s *source) isPipe() bool {
+	return s.copy != nil || s.name == pipeName || descriptorPath.MatchString(s.name)
+}
 
 // fingerprintBytes is how much of a file's head goes into its fingerprint. That of a pipe covers up to pipeFingerprintBytes.
 const fingerprintBytes, pipeFingerprintBytes = 64 << 10, 4 << 10

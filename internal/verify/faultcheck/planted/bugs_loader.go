@@ -13,9 +13,12 @@ var loaderBugs = []Bug{
 		test:  goTest{"./internal/tools/loader", editedFiles, "would be loaded twice"},
 	},
 	{
-		Name:  "edit-seen-only-by-the-first-row",
-		edits: []edit{{loaderHistory, "h.found[s.First] || shared*4 >= len(s.Sample)", "h.found[s.First]"}},
-		test:  goTest{"./internal/tools/loader", "TestNoSequenceOfEditsLoadsARowTwice", "the jobs of row"},
+		Name: "edit-seen-only-by-the-first-row",
+		edits: []edit{
+			{loaderHistory, "h.found[s.First] || shared*4 >= len(s.Sample)", "h.found[s.First]"},
+			{"internal/tools/loader/overlap.go", "err != nil || len(twice) > 0 {", "err != nil || len(twice) < 0 {"},
+		},
+		test: goTest{"./internal/tools/loader", "TestNoSequenceOfEditsLoadsARowTwice", "the jobs of row"},
 	},
 	{
 		Name:  "whole-last-row-taken-for-a-cut-one",
