@@ -163,13 +163,13 @@ type tally struct {
 	quoted       bool    // some cell is in quotes
 	pointed      bool    // some cell is
 	outside      bool    // its cells are
-	unmarked     bool    // some cell has no quotes, or needs them for the delimiter in it
+	unmarked     bool    // some cell has no quotes, or needs them for a delimiter that is not just space around it
 }
 
 func (t *tally) see(c *cell, line int, delimiter byte) {
 	t.quoted, t.pointed = t.quoted || c.quoted, t.pointed || c.pointed
 	if !t.unmarked && len(c.text) > 0 {
-		t.unmarked = !c.quoted || bytes.IndexByte(c.text, delimiter) >= 0
+		t.unmarked = !c.quoted || bytes.IndexByte(bytes.TrimSpace(c.text), delimiter) >= 0
 	}
 	if t.cells < moleculeRows {
 		t.Molecules = (t.cells == 0 || t.Molecules) && len(c.text) > 1 && isMolecule(string(c.text))

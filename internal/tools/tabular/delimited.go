@@ -192,7 +192,11 @@ func isRemark(row []cell) bool {
 // linesAreRows reports whether each line of a record would be a full row if its quotes were text,
 // as they are for most programs that write tabs.
 func linesAreRows(row []cell) bool {
-	for line := range strings.Lines(strings.Join(sampledRow(row, 0).cells, "\t")) {
+	texts := make([]string, len(row))
+	for i, c := range row {
+		texts[i] = string(c.text)
+	}
+	for line := range strings.SplitSeq(lineEnds.Replace(strings.Join(texts, "\t")), "\n") {
 		if strings.Count(line, "\t") != len(row)-1 {
 			return false
 		}

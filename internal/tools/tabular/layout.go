@@ -88,8 +88,8 @@ func commonWidth(rows []sampled) (width, count int) {
 	return width, count
 }
 
-// findDelimiter picks the one that splits most rows alike. A tie goes to the one that leaves more
-// quotes around whole cells. After that commas lose, because they may be decimal.
+// findDelimiter picks the one that splits most lines alike. Rows would favour a wrong one, which cuts quoted cells at their line ends.
+// A tie goes to the one that leaves more quotes around whole cells. After that commas lose, because they may be decimal.
 func findDelimiter(s sample, format Format) byte {
 	best, most, mostQuoted := byte(','), 0, 0
 	if format == TSV {
@@ -97,14 +97,16 @@ func findDelimiter(s sample, format Format) byte {
 	}
 	for _, delimiter := range []byte("\t;,") {
 		rows := sampleRecords(s, delimiter)
-		_, count := commonWidth(rows)
-		quoted := 0
+		width, count := commonWidth(rows)
+		lines, quoted := 0, 0
 		for _, row := range rows {
-			quoted += len(row.quoted)
+			if quoted += len(row.quoted); count > 0 && len(row.cells) == width {
+				lines += row.last - row.line + 1
+			}
 		}
-		better := count > most || count == most && count > 0 && quoted > mostQuoted
+		better := lines > most || lines == most && lines > 0 && quoted > mostQuoted
 		if better && (delimiter == best || count*3 > len(rows) && (format != TSV || count == len(rows))) {
-			best, most, mostQuoted = delimiter, count, quoted
+			best, most, mostQuoted = delimiter, lines, quoted
 		}
 	}
 	if most == 0 && len(sampleRecords(s, best)) == 0 { // the rows are too long to sample

@@ -4,10 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/shardline/shardline/internal/protocol/limits"
 )
+
+// lineEnds makes every line of a text end in LF.
+var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
 // lines yields checked lines of text that end in LF, CRLF or CR.
 type lines struct {

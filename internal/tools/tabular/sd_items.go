@@ -11,16 +11,21 @@ import (
 type sdItem struct {
 	name  string
 	value []byte
+	// text is all its lines, from its head on.
+	text []byte
+	// followsBlank is set if a blank line has ended the item before it.
+	followsBlank bool
 }
 
 // itemHead is a line such as "> 25 <MW> (reg-7)", and not a value such as ">10".
-var itemHead = regexp.MustCompile(`^>(?:\s[^<]*|\d+\s+)?<([^>]*)>`)
+// The name runs to the last >, since programs write names such as S0->S1.
+var itemHead = regexp.MustCompile(`^>(?:\s[^<]*|\d+\s+)?<(.*)>`)
 
-// appendItems finds the items of a record. Each runs from its head to the next, however the blank lines fall.
-func appendItems(items []sdItem, record []byte) []sdItem {
-	_, data, _ := bytes.Cut(record, []byte("\nM  END"))
-	start, end, afterBlank := 0, 0, true
+// appendItems finds the items in what follows a molecule's table. Each runs from its head to the next, however the blank lines fall.
+func appendItems(items []sdItem, data []byte) []sdItem {
+	itemStart, start, end, afterBlank := 0, 0, 0, true
 	for line := range bytes.Lines(data) {
+		lineStart := end
 		end += len(line)
 		line = bytes.TrimSpace(line)
 		var head [][]byte
@@ -30,9 +35,11 @@ func appendItems(items []sdItem, record []byte) []sdItem {
 			}
 		}
 		if head != nil {
-			items, start = append(items, sdItem{name: string(head[1])}), end
-		} else if len(items) > 0 {
-			items[len(items)-1].value = bytes.TrimSpace(data[start:end])
+			items, itemStart, start = append(items, sdItem{name: string(head[1]), followsBlank: afterBlank}), lineStart, end
+		}
+		if len(items) > 0 {
+			last := &items[len(items)-1]
+			last.text, last.value = data[itemStart:end], bytes.TrimSpace(data[start:end])
 		}
 		afterBlank = len(line) == 0
 	}

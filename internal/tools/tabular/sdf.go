@@ -68,8 +68,12 @@ func (r *sdRows) next() ([]cell, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	title, _, _ := bytes.Cut(r.text, []byte("\n"))
-	r.cells = append(r.cells[:0], cell{text: r.text, kind: tuple.String}, cell{text: bytes.TrimSpace(title), kind: tuple.String})
+	molecule := withWholeHeader(r.text)
+	if molecule == nil {
+		return nil, lineError(r.start, "the molecule's fourth line does not count its atoms, so its three lines of header are broken")
+	}
+	title, _, _ := bytes.Cut(molecule, []byte("\n"))
+	r.cells = append(r.cells[:0], cell{text: molecule, kind: tuple.String}, cell{text: bytes.TrimSpace(title), kind: tuple.String})
 	if len(r.picks) > 0 {
 		if err := r.readItems(); err != nil {
 			return nil, err
@@ -108,7 +112,8 @@ func (r *sdRows) readRecord() error {
 
 // readItems adds the cells of the wanted data items.
 func (r *sdRows) readItems() error {
-	r.items = appendItems(r.items[:0], r.text)
+	_, data, _ := bytes.Cut(r.text, []byte(tableEnd))
+	r.items = appendItems(r.items[:0], data)
 	for i := range r.picks {
 		value, err := r.picks[i].value(r.items, r.start)
 		if err != nil {
