@@ -31,7 +31,7 @@ def is_labelled(row: Any) -> bool:
     return _is_a(row, "pandas", "Series") and row.index.inferred_type != "integer"
 
 
-def write_frame(frame: Any, sink: IO[bytes]) -> None:
+def write_frame(frame: Any, columns: list[str] | None, sink: IO[bytes]) -> None:
     """Write the frame once. If it is in memory, repeat it until the program has ended."""
     if _is_a(frame, "polars"):  # which needs no pyarrow
         polars, frame = sys.modules["polars"], _prepared_in_polars(frame)
@@ -41,13 +41,43 @@ def write_frame(frame: Any, sink: IO[bytes]) -> None:
     pyarrow = import_arrow()
     try:
         if is_in_memory(frame):
-            table = pyarrow.table(frame)  # as to_parquet makes it, with the description of an index
+            table = _as_table(frame, columns)
             _repeat(lambda to: _write_batches(table.to_reader(), to), sink)
         if not hasattr(frame, "__arrow_c_stream__"):
             frame = pyarrow.table(frame)
         _write_batches(pyarrow.RecordBatchReader.from_stream(frame), sink)
-    except pyarrow.ArrowException as error:
+    except Exception as error:
+        # A stream's failure is a plain OSError. The sink's own are of its subclasses.
+        if not isinstance(error, _conversion_errors()) and type(error) is not OSError:
+            raise
         raise Invalid(f"this {type(frame).__name__} is not a table of fields: {error}") from None
+
+
+def _conversion_errors() -> tuple[type[Exception], ...]:
+    return import_arrow().ArrowException, ValueError, TypeError, OverflowError
+
+
+def _as_table(frame: Any, columns: list[str] | None) -> Any:
+    """Convert a frame as to_parquet does, with the description of an index."""
+    pyarrow = import_arrow()
+    try:
+        return pyarrow.table(frame)
+    except _conversion_errors():
+        if columns is None:
+            raise
+    return pyarrow.table(_without_unpicked(frame, {name.casefold() for name in columns}))
+
+
+def _without_unpicked(frame: Any, picks: set[str]) -> Any:
+    """Blank the other columns of a pandas frame. They keep their places, and get a refused type."""
+    pandas, frame, labels = sys.modules["pandas"], frame.copy(deep=False), list(frame.columns)
+    for place, label in enumerate(frame.columns):
+        if not picks & {str(label).casefold(), str(place + 1)}:
+            frame.isetitem(place, pandas.NaT)
+            if label in labels[:place]:
+                labels[place] = f"{label} {place + 1}"
+    frame.columns = labels
+    return frame
 
 
 def _is_a(frame: object, library: str, kind: str = "DataFrame") -> bool:

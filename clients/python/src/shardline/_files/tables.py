@@ -91,7 +91,8 @@ def load(command: Command, source: Source, arguments: list[str]) -> Loaded:
     if paths := _paths_of(source):
         arguments, advice = [*arguments, *paths], _hand_over(command, paths, is_finished)
     elif is_frame:
-        feed, arguments = partial(write_frame, source), [*arguments, "--format=arrow"]
+        feed = partial(write_frame, source, _columns_in(arguments))
+        arguments = [*arguments, "--format=arrow"]
         command.variables["SHARDLINE_REPEATED_INPUT"] = "1" if is_in_memory(source) else ""
     elif isinstance(source, Iterable) and not isinstance(source, (bytes, Mapping)):
         feed = partial(_write_rows, source)
@@ -109,6 +110,12 @@ def load(command: Command, source: Source, arguments: list[str]) -> Loaded:
         )
         raise
     return _summed_up(reports)
+
+
+def _columns_in(arguments: list[str]) -> list[str] | None:
+    flag = "--columns="
+    lists = (each.removeprefix(flag) for each in arguments if each.startswith(flag))
+    return next(csv.reader(lists), None)
 
 
 def _paths_of(source: Source) -> list[str]:
