@@ -87,6 +87,35 @@ def test_a_program_prints_what_it_says(block, run, tmp_path):
         assert run(sys.executable, source).splitlines() == promised
 
 
+@pytest.mark.parametrize(
+    ("guide", "old", "new", "result"),
+    [
+        ("models", "[-0.5, -1.0, -1.5]", "[-0.25, -0.5, -0.75]", "-5.0"),
+        ("large-values", "1_000_000", "1_000", "4000"),
+        ("stages", "- 3.5)", "- 1.5)", "('lowest', 17, -1.5)"),
+        ("python", '("scale", 0.5)', '("scale", 0.25)', "('best', -2.5, 10)"),
+    ],
+)
+def test_a_recipe_runs_again_with_other_inputs(guide, old, new, result, run, tmp_path):
+    [text] = [b.text for b in blocks(ROOT / f"docs/guides/{guide}.md") if old in b.text]
+    for version in text, text.replace(old, new):
+        (tmp_path / "recipe.py").write_text(version)
+        printed = run(sys.executable, "recipe.py")
+    assert printed.strip() == result
+
+
+@pytest.mark.parametrize("guide", ["docking", "large-values"])
+def test_a_recipe_replaces_its_receptor(guide, run, tmp_path):
+    commands = [c for c, _ in PROMPT.findall((ROOT / f"docs/guides/{guide}.md").read_text())]
+    storing = [c for c in commands if "value put receptor" in c or r'"(\"receptor' in c]
+    for receptor in "old", "new":
+        for file in "receptor.pdb", "receptor.pdbqt":
+            (tmp_path / file).write_text(receptor)
+        run("bash", "-c", "\n".join(storing))
+    reference = run("shardline", "rd", '("receptor", ?string)').split('"')[3]
+    assert run("shardline", "value", "get", reference) == "new"
+
+
 @pytest.mark.parametrize("page", SESSIONS, ids=name)
 def test_a_pages_commands_print_what_it_shows(page, run, cluster, tmp_path):
     steps = []
