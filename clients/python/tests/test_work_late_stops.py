@@ -101,3 +101,30 @@ def test_sigterm_stops_the_worker_although_the_programs_handler_only_gives_notic
     assert worker.wait() == 0
     assert space.count("poses", int).waiting == 0
     assert space.claim("job", int).failures == 0
+
+
+SAVING_WORKER = """
+import subprocess, time
+from shardline._work import options
+
+arguments = options.work_arguments
+options.work_arguments = lambda *given: [*arguments(*given), "--signal-grace=10m"]
+
+def simulate(job):
+    job.save(b"own", wait=True)
+    subprocess.run(["true"], check=True)
+    job.save(b"after a program")
+    print("saved")
+    time.sleep(3600)
+
+space.work(simulate, "job", int, processes=1)
+"""
+
+
+def test_only_a_save_that_follows_a_program_is_held(space, spawn):
+    space.out("job", 1)
+    worker = spawn(SAVING_WORKER)
+    assert worker.stdout.readline().strip() == "saved"
+    worker.terminate()
+    worker.wait()
+    assert space.claim("job", int).saved == b"own"

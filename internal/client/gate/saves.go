@@ -25,6 +25,8 @@ type Save struct {
 	Claim string
 	// Wait asks for an answer only once the cluster has stored the state.
 	Wait bool
+	// Hold says that the job has run another program, so that the state must outlast the signal grace.
+	Hold bool
 	// State ends with io.EOF only if it is whole. It is nil for a flush, which waits for the earlier saves.
 	State io.Reader
 }
@@ -64,7 +66,7 @@ func (p *parts) Read(into []byte) (n int, err error) {
 }
 
 func (s *Server) answerSave(ctx context.Context, slot int, state *parts, answer *workmsg.Writer) {
-	err := s.save(ctx, Save{slot, state.last.Claim, state.last.Wait, state})
+	err := s.save(ctx, Save{slot, state.last.Claim, state.last.Wait, state.last.Hold, state})
 	_, _ = io.Copy(io.Discard, state) // The caller listens only once it has sent all.
 	if errcode.IsTrouble(err) {
 		s.hear(slot, err)
@@ -87,7 +89,7 @@ func (c *Client) Save(ctx context.Context, claim string, wait bool, write func(i
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	header := func(size int, more bool) []byte {
-		return new(workmsg.Writer).Begin("save").Text("key", c.key).Text("claim", claim).Bool("wait", wait).Int("size", int64(size)).Bool("more", more).End()
+		return new(workmsg.Writer).Begin("save").Text("key", c.key).Text("claim", claim).Bool("wait", wait).Bool("hold", true).Int("size", int64(size)).Bool("more", more).End()
 	}
 	buffered := bufio.NewWriterSize(partWriter{conn, header}, partBytes)
 	if err := write(buffered); err != nil {

@@ -50,6 +50,8 @@ type Config struct {
 	Grace time.Duration
 	// GraceOver, when it is closed, ends the grace. It is for a notice that brings its own deadline.
 	GraceOver <-chan struct{}
+	// HasDeadline, unless it is nil, reports whether such a notice has come.
+	HasDeadline func() bool
 	// SignalGrace is how long an ending waits after [Slot.Defer].
 	SignalGrace time.Duration
 }

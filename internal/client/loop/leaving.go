@@ -39,9 +39,6 @@ type departure struct {
 	isPermitted, hasBegun atomic.Bool
 	// feedsItself is set once a job has written another of the loop's own, so that the last ones may not be the last.
 	feedsItself atomic.Bool
-	// parting ends when it has begun, or when the loop has notice.
-	parting context.Context
-	part    context.CancelFunc
 }
 
 // mayLeave leaves out the loops that may end by limits of their own, since other workers could not count on them.
@@ -83,7 +80,6 @@ func (l *loop) leaveIfAtEnd(room uint64) {
 		}
 		d.hasBegun.Store(true)
 		l.stopSoftly(errLeft)
-		d.part()
 	}()
 }
 
@@ -110,7 +106,7 @@ func (l *loop) isAtEnd(room uint64) bool {
 
 // partAfterSave stops a run that has nothing more to save before its worker goes, unless its loop is to wait for it.
 func (h *handling) partAfterSave() {
-	if l := h.loop; l.Grace > 0 || l.GraceOver != nil || l.departure.hasBegun.Load() {
+	if l := h.loop; l.Grace > 0 || l.HasDeadline != nil && l.HasDeadline() || l.departure.hasBegun.Load() {
 		h.part()
 	}
 }

@@ -198,7 +198,6 @@ func (l *loop) run(ctx context.Context) error {
 	l.claiming, l.stopClaiming = context.WithCancelCause(l.working)
 	l.starting, l.stopStarting = context.WithCancel(l.working)
 	l.noticed, l.giveNotice = context.WithCancel(l.working)
-	l.departure.parting, l.departure.part = context.WithCancel(l.noticed)
 	l.vacated, l.noteVacated = context.WithCancel(context.Background())
 	l.unstopped = ctx
 	l.unclaimed, l.noteClaim = context.WithCancel(l.claiming)

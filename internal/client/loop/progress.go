@@ -35,7 +35,8 @@ func ProgressOf(ctx context.Context) (*progress.Run, error) {
 	if run := h.progress.Load(); run != nil {
 		return run, nil
 	}
-	start := progress.Start{At: time.Now().Add(h.started - clock()), Notice: h.loop.departure.parting.Done(), Part: h.partAfterSave}
+	start := progress.Start{At: time.Now().Add(h.started - clock()), Notice: h.loop.noticed.Done(), Part: h.partAfterSave}
+	start.SignalGrace, start.Unstopped = h.loop.SignalGrace, h.loop.unstopped
 	start.Meter = h.loop.meter.NewSaves(h.claim.Saved != nil)
 	start.IsSpare, start.HandOn = &h.loop.departure.hasBegun, func() { h.stopAfterSave(errHandedOn) }
 	run := h.claim.Progress(start)

@@ -33,6 +33,11 @@ type Run struct {
 
 	// The saver's lock guards the rest. waiting is the newest state that has not left, and sending the one that is on its way.
 	waiting, sending *draft
+	// held are newer states that wait out the signal grace, and isHolding is set while a goroutine sees to them.
+	held      []*draft
+	isHolding bool
+	// admitted is the serial of the last state that was not held or has outlasted that, and dropped that of the last which has not.
+	admitted, dropped uint64
 	// These are the serials of the last save that was made, of the last that the cluster has stored, and of the last that it has refused.
 	made, stored, refused uint64
 	refusal               error
@@ -60,7 +65,8 @@ type draft struct {
 	serial    uint64
 	ranMillis uint64
 	// after is how long this run had lasted.
-	after time.Duration
+	after     time.Duration
+	heldUntil time.Time
 	// isFirst is set if the run has made none before, and isFresh if it has left within freshFor.
 	isFirst, isFresh bool
 	// value is set once a large state has been put.
@@ -92,8 +98,11 @@ type Start struct {
 	HandOn func()
 	// IsCopy is set if another run had the job when this one was claimed.
 	IsCopy bool
-	// IsSpare, unless it is nil, is set once the worker leaves early. Part then also follows a save that a second copy has shadowed.
+	// IsSpare, unless it is nil, is set once the worker leaves early, which counts as notice. Part then also follows a save that a second copy has shadowed.
 	IsSpare *atomic.Bool
+	// SignalGrace is how long a [State.Held] state waits. It is dropped if Unstopped ends meanwhile.
+	SignalGrace time.Duration
+	Unstopped   context.Context
 	// Meter, unless it is nil, hears what the run has stored, and how long it has waited.
 	Meter *meter.Saves
 }
@@ -142,25 +151,28 @@ func (r *Run) save(state State, isHurried bool) (serial uint64, err error) {
 		state.discard()
 		return 0, err
 	}
-	r.waiting.discard()
-	r.waiting = &draft{State: state, serial: s.nextSerial(), after: max(time.Since(r.start.At), 0), isFirst: r.made == 0}
-	r.made = r.waiting.serial
-	r.waiting.ranMillis = uint64(r.waiting.after.Milliseconds())
+	d := &draft{State: state, serial: s.nextSerial(), after: max(time.Since(r.start.At), 0), isFirst: r.made == 0}
+	r.made, d.ranMillis = d.serial, uint64(d.after.Milliseconds())
 	if r.start.Saved != nil {
-		r.waiting.ranMillis += r.start.Saved.RanMillis
+		d.ranMillis += r.start.Saved.RanMillis
 	}
-	select {
-	case <-r.start.Notice:
-		if r.parting == 0 {
-			r.parting, isHurried = r.made, true
-		}
-	default:
+	if r.parting == 0 && r.hasNotice() {
+		r.parting, isHurried = r.made, true
 	}
 	if isHurried || r.isRelieved {
 		r.hurried = r.made
 	}
-	s.schedule(r)
+	r.offer(d)
 	return r.made, nil
+}
+
+func (r *Run) hasNotice() bool {
+	select {
+	case <-r.start.Notice:
+		return true
+	default:
+		return r.start.IsSpare != nil && r.start.IsSpare.Load()
+	}
 }
 
 // Meter is that of the run's start.
@@ -253,6 +265,12 @@ func (r *Run) await(ctx context.Context, serial uint64, isFlush bool) error {
 			return r.refusal
 		case r.life.Err() != nil:
 			return errEnded
+		case r.dropped >= serial && serial > r.admitted:
+			if !isFlush {
+				return errStoppedInGrace
+			}
+			serial = r.admitted
+			continue
 		case isFlush && r.shadowings > shadowings:
 			return errShadowed
 		case ctx.Err() != nil:

@@ -113,6 +113,7 @@ func (s *Saver) endRun(r *Run) {
 	r.alarm.Stop()
 	r.waiting.discard()
 	r.waiting = nil
+	r.discardHeld()
 	r.wake()
 	delete(s.small, r)
 	delete(s.runs, r.claim)

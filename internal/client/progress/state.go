@@ -23,6 +23,7 @@ type State struct {
 	size int64
 	// release gives up this state's share of the file, once.
 	release func()
+	isHeld  bool
 }
 
 // sharedFile is closed when the last state that has it is discarded.
@@ -90,7 +91,7 @@ func (s State) forSending() (State, error) {
 	}
 	data := make([]byte, s.size)
 	_, err = io.ReadFull(s.reader(), data)
-	return Bytes(data), err
+	return State{data: data, size: s.size, isHeld: s.isHeld}, err
 }
 
 // Share returns the same state for a second owner, without a copy.

@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,10 +9,13 @@ import (
 
 func TestCaptures(t *testing.T) {
 	runAll(t, map[string]func(*shell){
-		"a program in the background is saved":     backgroundIsSaved,
-		"a failed run takes back a write in place": failureTakesBackAWrite,
-		"no save behind a filter":                  noSaveBehindAFilter,
-		"a state's link does not lead out":         linkDoesNotLeadOut,
+		"a program in the background is saved":              backgroundIsSaved,
+		"a failed run takes back a write in place":          failureTakesBackAWrite,
+		"a save just before a stop is dropped":              saveBeforeAStop(`printf half > half; shardline save half`),
+		"so is a restart file":                              saveBeforeAStop(`printf half > new; mv new state`, "--state-file", "state"),
+		"a cloud without notice leaves the grace unlimited": graceStaysUnlimited,
+		"no save behind a filter":                           noSaveBehindAFilter,
+		"a state's link does not lead out":                  linkDoesNotLeadOut,
 	})
 }
 
@@ -61,4 +65,24 @@ func linkDoesNotLeadOut(s *shell) {
 	worker.exits(0)
 	require.Contains(s, worker.stderr.String(), "log leads out")
 	require.Equal(s, "private", s.read("private"))
+}
+
+func saveBeforeAStop(save string, flags ...string) func(*shell) {
+	return func(s *shell) {
+		s.add("a")
+		script := s.script(save + `; sleep 0.5; touch "${SHARDLINE_START_DIR:-.}/saved"; exec sleep 3600`)
+		worker := s.start(append(append([]string{"work", jobs, "--signal-grace", "1h"}, flags...), "--", script)...)
+		s.awaitFile("saved")
+		require.Contains(s, worker.signal(syscall.SIGTERM).exits(0), "1 handed back")
+		s.resumesFrom("")
+	}
+}
+
+// The mock gives notice only once there is a file "started.a".
+func graceStaysUnlimited(s *shell) {
+	s.add("a")
+	worker := s.startOnCloud("aws", "--signal-grace", "0", "--", s.script(`touch started; until [ -e "$SHARDLINE_NOTICE" ]; do sleep 0.05; done
+		for step in 1 2 3; do echo $step > state; shardline save --wait state; sleep 0.1; done`))
+	s.awaitFile("started")
+	require.Contains(s, worker.signal(syscall.SIGUSR1).exits(0), "1 job finished")
 }

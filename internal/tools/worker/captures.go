@@ -31,7 +31,7 @@ func (c *captures) take(version io.Reader, wasRenamed bool) error {
 	if err != nil {
 		return err
 	}
-	switch err := run.Save(state.Share()); {
+	switch err := run.Save(state.Share().Held()); {
 	case err != nil:
 		state.Discard()
 		return err

@@ -138,6 +138,9 @@ func (w *worker) save(ctx context.Context, save gate.Save) error {
 		return err
 	}
 	state, err := progress.Copy(save.State)
+	if save.Hold || !w.Persistent {
+		state = state.Held()
+	}
 	switch {
 	case err != nil:
 		return err

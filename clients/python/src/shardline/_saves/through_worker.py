@@ -28,7 +28,7 @@ class _Parts:
             self._connection.sendall(data, _NO_SIGNAL)
 
 
-def save(setting: str, claim: str, source: Source, wait: bool) -> None:
+def save(setting: str, claim: str, source: Source, wait: bool, hold: bool) -> None:
     """Each save has a connection of its own, so threads and signal handlers may save at once."""
     key, address = gate.parse(setting)
     answers = msgpack.Unpacker()
@@ -36,7 +36,8 @@ def save(setting: str, claim: str, source: Source, wait: bool) -> None:
         with socket.socket(socket.AF_UNIX) as connection:
             connection.settimeout(None)
             connection.connect(address)
-            parts = _Parts(connection, {"type": "save", "key": key, "claim": claim, "wait": wait})
+            header = {"type": "save", "key": key, "claim": claim, "wait": wait, "hold": hold}
+            parts = _Parts(connection, header)
             files.pack(source, parts)
             parts.write(b"", more=False)
             while (answer := next(answers, None)) is None:

@@ -65,6 +65,8 @@ class WorkJob(Results, InSlot):
     _client: ClassVar[Client]
     # Runs a coroutine on the child's event loop, and returns any other value as it is.
     _resolve_coroutines: ClassVar[Callable[[object], object]]
+    # Whether a signal to stop may have spoilt what the present job has made so far.
+    _may_be_cut_short: ClassVar[Callable[[], bool]]
     # Whether this process must make way for a new one after the present job.
     _is_childs_last: ClassVar[bool] = False
     # The failure that the job's results report. It may run elsewhere before they are stored.
@@ -104,7 +106,8 @@ class WorkJob(Results, InSlot):
         from .._saves import through_worker
 
         self._check_may_save()
-        through_worker.save(os.environ[gate.VARIABLE], self._claim, state, wait)
+        hold = WorkJob._may_be_cut_short()
+        through_worker.save(os.environ[gate.VARIABLE], self._claim, state, wait, hold)
 
     @cached_property
     def saved(self) -> bytes | None:
