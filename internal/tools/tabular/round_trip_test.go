@@ -51,15 +51,16 @@ func TestOddTextsLoadBackFromCSVAndTSV(t *testing.T) {
 			l.Names = []string{"kind", "id", "a", "b"}
 		}
 		last := []func(*rand.Rand) string{oddText, oddText, oddTable}[random.IntN(3)]
+		label := pick(random, []string{"lot", "lot", "\ufefflot"})
 		var batch []byte
 		var want string
 		for i := range 1 + random.IntN(4) {
-			row, err := tuple.Append(nil, "lot", i, oddText(random), last(random))
+			row, err := tuple.Append(nil, label, i, oddText(random), last(random))
 			require.NoError(t, err)
 			batch, want = append(batch, row...), want+notation.Text(row)
 		}
 		var file bytes.Buffer
-		w, err := l.NewWriter(&file, pattern(t, `("lot", ?int, ?string, ?string)`), false)
+		w, err := l.NewWriter(&file, pattern(t, `(?string, ?int, ?string, ?string)`), false)
 		require.NoError(t, err)
 		if err := w.WriteBatch(batch); err != nil {
 			require.ErrorIs(t, err, ErrFormula)

@@ -268,7 +268,8 @@ var needsQuotes = [256]bool{',': true, ';': true, '"': true, '\t': true, '\r': t
 
 // isPlain reports whether an export writes text without quotes.
 func isPlain(text []byte) bool {
-	plain := len(text) > 0 && text[0] >= 'A' && len(bytes.TrimSpace(text)) == len(text) && !readsAsValue(text)
+	plain := len(text) > 0 && text[0] >= 'A' && len(bytes.TrimSpace(text)) == len(text) && !readsAsValue(text) &&
+		!bytes.HasPrefix(text, []byte("\ufeff")) // which load drops from the start of a row
 	for _, c := range text {
 		plain = plain && !needsQuotes[c]
 	}
