@@ -34,7 +34,7 @@ var secondCopyBugs = []Bug{
 	{
 		Name:  "late-holder-fails-for-a-replaced-state",
 		edits: []edit{{leaderDir + "saves.go", "case l.machine.IsOvertaken(claim) &&", "case false &&"}},
-		test:  goTest{"./internal/verify/sim", "TestAHolderWhoseStateWasReplacedCostsNoTryAndDropsNoState", "has cost its job a try or its state"},
+		test:  goTest{"./internal/verify/sim", "TestAHolderWhoseStateWasReplacedCostsNoTryAndDropsNoState", "has not given way"},
 	},
 	{
 		Name:  "copy-is-counted-after-a-restart",
