@@ -123,6 +123,7 @@ active [NA] proctype shards() {
   :: d_step { MAY_ADVANCE && ending_sent[n] -> closed = true }
   :: d_step { IS_OPEN && take_sent[n] && (n > 0 || !IS_PAST_ZERO) -> win(n) }
   :: d_step { IS_OPEN && take_sent[n] && n > 0 && n < NA - 1 -> outcome[n] = missed }
+  :: d_step { IS_TAKE && IS_OPEN && take_sent[n] && (n > 0 || !IS_PAST_ZERO) -> outcome[n] = nothing }  /* a refusal */
   :: d_step { IS_OPEN && n == 0 && close_sent && MAY_CLOSE -> outcome[0] = nothing }
   od
 }

@@ -35,7 +35,9 @@ def test_a_bag_gives_jobs_only_to_its_required_tag(space):
     held = space.claim(*JOB, tag="v2")
     assert [each.tag for each in space.held(*JOB)] == ["v2"]
     assert space.set_bag(*JOB, require_tag="").require_tag is None
-    assert {held.tuple, space.claim(*JOB, id="mine").tuple} == {("job", 1), ("job", 2)}
+    with pytest.raises(shardline.WrongTag):  # The refusal is that name's answer for good.
+        space.claim(*JOB, id="mine")
+    assert {held.tuple, space.claim(*JOB, id="next").tuple} == {("job", 1), ("job", 2)}
 
 
 @pytest.mark.parametrize("tag", ["two words", "-v", "x" * 65, 2])

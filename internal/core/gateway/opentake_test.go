@@ -103,7 +103,11 @@ func TestANamedTakeThatMayHaveACopyElsewhereTimesOutThroughItsHome(t *testing.T)
 
 func TestANamedTakeThatMayHaveACopyElsewhereIsRefusedOnlyOnceEveryCopyHasEnded(t *testing.T) {
 	secondAttempt := command.Answer{Outcome: command.Outcome{Status: command.Done, Attempt: 2, Shard: 9}}
-	for _, code := range []errcode.Code{errcode.DiskFull, errcode.Overloaded} {
+	for _, code := range []errcode.Code{errcode.DiskFull, errcode.Overloaded, errcode.WrongTag, errcode.Invalid} {
+		message := "the shard's words"
+		if code == errcode.Invalid {
+			message = command.ErrTakesSaved.Message
+		}
 		refused := func(t *testing.T, isFresh bool) (*rig, *worker) {
 			r := newRig(t, wire.LatestVersion)
 			w := r.connect(1)
@@ -111,7 +115,7 @@ func TestANamedTakeThatMayHaveACopyElsewhereIsRefusedOnlyOnceEveryCopyHasEnded(t
 			_, home := expectCall[*command.Home](r)
 			home.answer(secondAttempt)
 			_, take := expectCall[*command.Take](r)
-			take.answer(command.Answer{Outcome: command.Refuse(errcode.New(code, "no room"))})
+			take.answer(command.Answer{Outcome: command.Refuse(errcode.New(code, "%s", message))})
 			return r, w
 		}
 		t.Run(string(code)+", fresh", func(t *testing.T) {
@@ -132,7 +136,7 @@ func TestANamedTakeThatMayHaveACopyElsewhereIsRefusedOnlyOnceEveryCopyHasEnded(t
 			home.answer(command.Answer{Outcome: command.Refuse(errcode.New(errcode.Overloaded, "ended"))})
 			reply := w.expectReply()
 			require.EqualValues(t, code, reply.Code)
-			require.Equal(t, "no room", reply.Message)
+			require.Equal(t, message, reply.Message)
 		})
 		t.Run(string(code)+", the other copy has won", func(t *testing.T) {
 			r, w := refused(t, false)
@@ -141,6 +145,22 @@ func TestANamedTakeThatMayHaveACopyElsewhereIsRefusedOnlyOnceEveryCopyHasEnded(t
 			require.Equal(t, encode("job", 7), w.expectReply().Tuples)
 		})
 	}
+}
+
+func TestANamedTakeWhoseSearchIsRefusedEndsItsCopies(t *testing.T) {
+	r := newRig(t, wire.LatestVersion)
+	w := r.connect(1)
+	w.send(wire.Request{Op: wire.OpIn, Name: "a", Pattern: encode("job", tuple.Any)})
+	_, home := expectCall[*command.Home](r)
+	home.answer(status(command.Done))
+	_, search := expectCall[*command.Reserve](r)
+	r.calls = nil
+	search.answer(command.Answer{Outcome: command.Refuse(errcode.New(errcode.Overloaded, "too many wait"))})
+	w.expectNoReply()
+	ending, home := expectCall[*command.Advance](r)
+	require.Equal(t, command.Refused, ending.Ending)
+	home.answer(command.Answer{Outcome: command.Refuse(errcode.New(errcode.Overloaded, "ended"))})
+	require.Equal(t, "too many wait", w.expectReply().Message)
 }
 
 func TestATakeMakesNoAttemptOnAnUrgentShardThatIsSilent(t *testing.T) {

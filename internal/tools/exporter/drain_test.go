@@ -116,6 +116,24 @@ func TestADrainThatMeetsAMemberLeavesItAndCanGoOn(t *testing.T) {
 	require.Equal(t, []string{"r,1"}, strings.Fields(contents(t, b.path)[0]))
 }
 
+func TestADrainThatDiedAfterARefusalGoesOnOnceTheMemberHasGone(t *testing.T) {
+	b := newBench(t)
+	b.out("r", 1)
+	e := b.export("r", tuple.Int)
+	b.leave(e, func(d *fileDrain) {
+		d.state.startRound(d.bags()[0])
+		_, err := b.space.Call(t.Context(), wire.Request{Op: wire.OpOut, Tuples: wire.Schedule{}.AppendGroup(nil, b.encode("last"), b.encode("r", 2))})
+		require.NoError(t, err)
+		_, err = d.Space.Call(t.Context(), d.request(wire.OpInp, 0))
+		require.ErrorContains(t, err, "member of a group")
+	})
+	_, err := b.space.Call(t.Context(), wire.Request{Op: wire.OpInp, Pattern: b.encode("r", 2), Discard: true})
+	require.NoError(t, err)
+	_, err = e.Drain(t.Context(), b.path, "restored")
+	require.NoError(t, err)
+	require.Equal(t, []string{"r,1"}, strings.Fields(contents(t, b.path)[0]))
+}
+
 func TestADrainThatMeetsAMemberCompletesItsPart(t *testing.T) {
 	b := newBench(t)
 	for range 2 { // Each fills a take.

@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -44,7 +45,7 @@ type drainState struct {
 	End uint64 `json:"end,omitempty"`
 	// Rounds has those of the takes that were saved last, and all that have been begun since. Releases before 0.7 wrote none.
 	Rounds []round `json:"rounds,omitempty"`
-	// Refused are the takes that the cluster has refused for a job, and so has no record of.
+	// Refused are the takes that the cluster has refused for a job. Before version 7 it keeps no record of those.
 	Refused []uint64 `json:"refused,omitempty"`
 	// Before are takes of earlier parts that the latest backup may have as not acknowledged.
 	Before []savedTakes `json:"before,omitempty"`
@@ -357,6 +358,8 @@ func (d *drain) knowsTake(ctx context.Context, take uint64, bags [][]byte) (bool
 		case refusal == nil || ctx.Err() != nil:
 			return false, err
 		case refusal.Code == errcode.OutcomeUnknown, refusal.Code == errcode.IDMismatch: // acknowledged, or of another bag on that shard
+			return true, nil
+		case command.IsUntakable(refusal.Message):
 			return true, nil
 		case refusal.Code != errcode.Timeout:
 			return false, err

@@ -192,8 +192,11 @@ func (d *drain) accept(ctx context.Context, take session.Awaited) (wire.Reply, e
 			reply, err = d.Space.Call(ctx, d.request(wire.OpInp, d.state.Take))
 		}
 	}
-	if refusal, _ := errors.AsType[*errcode.Error](err); refusal != nil && (refusal.Message == command.ErrTakesMember.Message || refusal.Message == command.ErrTakesSaved.Message) {
-		d.refusal, d.state.Refused = fmt.Errorf("%w: %w", errUntakable, err), append(d.state.Refused, d.state.Take)
+	if refusal, _ := errors.AsType[*errcode.Error](err); refusal != nil && command.IsUntakable(refusal.Message) {
+		d.state.Refused = append(d.state.Refused, d.state.Take)
+		if !d.isReplay { // A replay's refusal may be old. The new rounds show whether such a job is still there.
+			d.refusal = fmt.Errorf("%w: %w", errUntakable, err)
+		}
 		return wire.Reply{}, nil
 	} else if err != nil {
 		return reply, err

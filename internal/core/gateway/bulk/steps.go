@@ -345,7 +345,7 @@ func (o *step) sumUp() {
 		case failure.Code == string(errcode.IDMismatch):
 			o.Fail(errcode.New(errcode.OutcomeUnknown, "only some shards made this step: %s", failure.Message))
 			return
-		case o.Name != "" && failure.LeavesNameOpen():
+		case o.Name != "" && failure.LeavesNameOpen(o.Gateway.ClusterVersion()):
 			o.pending[shard] = true
 			delete(o.failures, shard)
 		}

@@ -153,7 +153,7 @@ func (t *openTake) endsOtherCopies() bool {
 	return t.Name != "" && !t.Fresh
 }
 
-// giveUp ends a take that has no undecided attempt, with a time-out or for lack of room.
+// giveUp ends a take that has no undecided attempt, with a time-out or its refusal.
 func (t *openTake) giveUp(ending command.Status) {
 	switch {
 	case t.endsOtherCopies():
@@ -349,14 +349,35 @@ func (t *openTake) commit(attempt wire.Attempt) {
 	t.decide(attempt, asked)
 }
 
-// decide asks the attempt's shard to make or close it. A refusal for lack of room leaves the attempt
-// open to other copies, so it is closed as missed before the take gives up.
+// holdsBack reports whether an outcome is a refusal that may leave the name open to other copies. It then keeps that
+// until they have ended. It goes by the older rule, since a shard's log may be behind the cluster's version.
+func (t *openTake) holdsBack(outcome *command.Outcome) bool {
+	if outcome.Status != command.Refused || !outcome.LeavesNameOpen(wire.Version6) || !t.endsOtherCopies() {
+		return false
+	}
+	t.Unwelcome = errcode.New(errcode.Code(outcome.Code), "%s", outcome.Message)
+	return true
+}
+
+// refuse ends a take that is listening, with the refusal that its search has met.
+func (t *openTake) refuse(shard uint32, refusal *command.Outcome) {
+	if t.holdsBack(refusal) {
+		t.giveUp(command.Refused)
+	} else {
+		t.Conclude(shard, refusal)
+	}
+}
+
+// decide asks the attempt's shard to make or close it. After a refusal that may have left the attempt
+// open to other copies, it is closed as missed before the take gives up.
 func (t *openTake) decide(attempt wire.Attempt, asked command.Command) {
 	t.CallWrite(attempt.Shard, asked, func(a *command.Answer) {
-		code := errcode.Code(a.Outcome.Code)
-		if (code == errcode.DiskFull || code == errcode.Overloaded) && asked.Kind() != command.KindClose && t.endsOtherCopies() {
-			t.Unwelcome = errcode.New(code, "%s", a.Outcome.Message)
+		if asked.Kind() != command.KindClose && t.holdsBack(&a.Outcome) {
 			t.decide(attempt, &command.Close{Request: *command.RequestOf(asked), Ending: command.Missed})
+			return
+		}
+		if errcode.Is(t.Unwelcome, errcode.WrongTag) && a.Outcome.Code == string(errcode.WrongTag) { // The record does not name the tags.
+			t.Fail(t.Unwelcome)
 			return
 		}
 		if t.stock != nil {

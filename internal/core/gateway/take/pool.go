@@ -298,7 +298,7 @@ func (p *reservationPool) answered(a *ask, answer *command.Answer) {
 	default:
 		p.close()
 		for p.takers.Len() > 0 {
-			p.takers.Front().Value.(*openTake).Conclude(s.shard, &answer.Outcome)
+			p.takers.Front().Value.(*openTake).refuse(s.shard, &answer.Outcome)
 		}
 		return
 	}
@@ -328,7 +328,7 @@ func (p *reservationPool) startProbes() {
 				p.hurryIfPassedOver(t)
 				t.Later(0, func() { p.addProber(t) })
 			default:
-				t.Conclude(0, outcome)
+				t.refuse(0, outcome)
 			}
 		})
 	}

@@ -82,11 +82,13 @@ type Outcome struct {
 	HandOn  []uint32 `msg:"hand_on,omitempty"`
 }
 
-// LeavesNameOpen reports whether a named request with this outcome may still run when it is repeated.
-func (o *Outcome) LeavesNameOpen() bool {
+// LeavesNameOpen reports whether a named request with this outcome may still run when it is repeated, in a log of this version.
+// From version 7 on, the only such refusals are those that ask for a repeat. Any other is the name's answer for good,
+// since its caller makes no further try that would collect what a late one has won.
+func (o *Outcome) LeavesNameOpen(version uint32) bool {
 	code := errcode.Code(o.Code)
-	return o.Status == Cancelled || o.Status == Undecided || o.Status == FromLoad ||
-		code == errcode.DiskFull || code == errcode.Overloaded || code == errcode.WrongTag || o.Message == ErrTakesMember.Message || o.Message == ErrTakesSaved.Message
+	return o.Status == Cancelled || o.Status == Undecided || o.Status == FromLoad || code == errcode.DiskFull || code == errcode.Overloaded ||
+		version < wire.Version7 && (code == errcode.WrongTag || IsUntakable(o.Message))
 }
 
 // Rows returns the tuples as rows.

@@ -14,13 +14,18 @@ import (
 
 //msgp:tuple FanIn Ended EndedMembers GroupReport GroupChange TakeID ReportTaken MarkTaken KeepTaken Recount
 
-// ErrTakesMember refuses a take. It leaves the take's name open, so that a drain can go on once the members have ended.
+// ErrTakesMember refuses a take that has met a member of a group.
 var ErrTakesMember = errcode.New(errcode.Invalid, "a match is a member of a group, and those cannot be taken or drained; "+
 	"claim and finish it, or remove it with the `cancel` of release 0.6 or later")
 
 // ErrTakesSaved does the same for a job with saved progress, which would be without it if the take were undone.
 var ErrTakesSaved = errcode.New(errcode.Invalid, "a match is a job with saved progress, and those cannot be taken or drained; "+
 	"claim and finish it, `move` it with its progress, or give that up with `cancel`")
+
+// IsUntakable reports whether a refusal's message is that of ErrTakesMember or ErrTakesSaved.
+func IsUntakable(message string) bool {
+	return message == ErrTakesMember.Message || message == ErrTakesSaved.Message
+}
 
 // FanIn ties a run to a group of jobs. The run's schedule says whether it has members or the last job.
 type FanIn struct {

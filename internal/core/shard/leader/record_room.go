@@ -111,10 +111,12 @@ func (l *leader) admitsEmptyRecord(c *call) bool {
 	return true
 }
 
-// noteOutcome ends the loan of a take that has won nothing.
+// noteOutcome ends the loan of a take that has won nothing. A refusal that uses its name up is a record with no tuples.
 func (r *lentRoom) noteOutcome(c *call, outcome *command.Outcome) {
 	if len(r.takes) > 0 && c.Kind == command.KindTake && len(outcome.Tuples) == 0 {
-		r.repay(c)
+		if r.repay(c); c.IsNamed() && command.IsUntakable(outcome.Message) {
+			r.takeBytes += c.recordBytes(len(outcome.Message))
+		}
 	}
 }
 

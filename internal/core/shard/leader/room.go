@@ -42,7 +42,8 @@ func (l *leader) withholdUpdate(c *call, asked *command.Update) {
 func (l *leader) noteDiskFull(c *call) { c.DiskFull = true }
 
 func (l *leader) withholdClose(c *call, asked *command.Close) {
-	if asked.Ending == command.None && c.IsNamed() && !l.admitsEmptyRecord(c) {
+	if (asked.Ending == command.None || asked.Ending == command.WrongTag) && c.IsNamed() && !l.admitsEmptyRecord(c) {
+		c.refusal = ""
 		l.refuseForRoom(c)
 	}
 }

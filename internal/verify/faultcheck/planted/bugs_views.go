@@ -61,7 +61,7 @@ var viewBugs = []Bug{
 	},
 	{
 		Name:  "named-step-stays-open",
-		edits: []edit{{gatewayDir + "bulk/steps.go", `case o.Name != "" && failure.LeavesNameOpen():`, "case false:"}},
+		edits: []edit{{gatewayDir + "bulk/steps.go", `case o.Name != "" && failure.LeavesNameOpen(o.Gateway.ClusterVersion()):`, "case false:"}},
 		test:  goTest{"./internal/verify/sim", "TestARepeatOfANamedStepGetsTheSameCountAtAnyNode", "Not equal"},
 	},
 	{

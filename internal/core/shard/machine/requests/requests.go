@@ -15,8 +15,8 @@ import (
 // A library request is recorded under its slot, where a higher Seq or Attempt
 // replaces it: the client sends those only once it knows the earlier outcome. A
 // named request is recorded under its name for good. It carries a library ID too,
-// which holds the endings that leave the name open: a cancel, and a refusal that
-// depends on the moment.
+// which holds the endings that leave the name open: a cancel, and a refusal for
+// lack of room.
 //
 // Forgetting a slot raises a floor to that request's stamp. A retry carries the
 // stamp of its first send, so a forgotten request is refused and never run again.
@@ -134,7 +134,7 @@ func (st *State) leavesTrace(kind command.Kind) bool {
 // slot's record, if the outcome went there.
 func (st *State) Keep(c *command.Request, slot *Record, outcome *command.Outcome) *Record {
 	switch {
-	case c.Name != "" && !outcome.LeavesNameOpen():
+	case c.Name != "" && !outcome.LeavesNameOpen(st.Version()):
 		if outcome.Attempt = c.Attempt; outcome.Secret != 0 {
 			st.countCopy(c, outcome)
 		}
@@ -324,7 +324,7 @@ func (st *State) KeepUpdate(c *command.Request, outcome command.Outcome) {
 	earlier, slot := st.Lookup(c)
 	if earlier.Status == command.Undecided {
 		st.recordWithTrace(c, slot, &outcome, command.KindUpdate)
-	} else if c.Name != "" && st.named(NamePrefix, c).Status == command.Undecided && !outcome.LeavesNameOpen() {
+	} else if c.Name != "" && st.named(NamePrefix, c).Status == command.Undecided && !outcome.LeavesNameOpen(st.Version()) {
 		st.countCopy(c, &outcome)
 		st.Keep(c, nil, &outcome)
 	}
