@@ -15,6 +15,8 @@ import (
 
 var errOtherRecovery = errcode.New(errcode.Exists, "another recovery has taken this node over, or the node has restarted")
 
+var errOlderProgram = errcode.New(errcode.Version, "this program is older than the node's, and its recovery would lose settings; run `recover` with the nodes' program")
+
 // halted says why a recovery keeps this node from hearing any other, if one does.
 func (c *Cluster) halted() *errcode.Error {
 	if c.gate.Paused() {
@@ -50,6 +52,8 @@ func (r *recoverer) command(command string, body []byte, reply func(any, error))
 	switch {
 	case len(r.orders) >= maxAsks:
 		reply(nil, errBusy)
+	case command != admin.EnterBranch && r.isFromOlderProgram(body):
+		reply(nil, errOlderProgram)
 	case command == admin.InspectNode && json.Unmarshal(body, &inspection) == nil && inspection.Listing != nil:
 		r.orders = append(r.orders, func() { r.keepListing(inspection.Listing, reply) })
 	case command == admin.InspectNode:
@@ -61,6 +65,12 @@ func (r *recoverer) command(command string, body []byte, reply func(any, error))
 	default:
 		reply(nil, errcode.New(errcode.Invalid, "the body of %s is malformed", command))
 	}
+}
+
+// isFromOlderProgram is asked of inspections too. A run inspects all nodes first, so it then ends before it has paused any, even an older one.
+func (r *recoverer) isFromOlderProgram(body []byte) bool {
+	var program recovery.Program
+	return json.Unmarshal(body, &program) != nil || program.Supports < r.c.supports()
 }
 
 func (r *recoverer) tick() {

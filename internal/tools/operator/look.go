@@ -63,7 +63,9 @@ func (r Recovery) look() (l *look, err error) {
 			return repeated
 		})
 		answers, failures := make([]recovery.Report, len(addrs)), make([]error, len(addrs))
-		r.Each(len(addrs), func(i int) { failures[i] = r.Ask(addrs[i], admin.InspectNode, nil, &answers[i]) })
+		r.Each(len(addrs), func(i int) {
+			failures[i] = r.Ask(addrs[i], admin.InspectNode, recovery.Inspection{Program: thisProgram}, &answers[i])
+		})
 		leads = nil
 		for i, addr := range addrs {
 			if report := &answers[i]; failures[i] != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/cluster/recovery"
 	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	// recoveryTries bounds how often a run starts again after nodes have restarted or obeyed another run.
 	recoveryTries = 5
 )
+
+var thisProgram = recovery.Program{Supports: wire.LatestVersion}
 
 // ErrNeedsConsent is the result of a Recovery that has found something to do, and was not allowed to.
 var ErrNeedsConsent = errors.New("nothing was changed. Start every node that still has its disk. If the rest are gone for good, repeat this with --accept-loss")
@@ -79,7 +82,7 @@ func (r Recovery) Run() (Findings, error) {
 	case !found.Needed:
 		return found, nil
 	case !r.AcceptLoss:
-		inspection := recovery.Inspection{Listing: first.Listing()}
+		inspection := recovery.Inspection{Program: thisProgram, Listing: first.Listing()}
 		return found, cmp.Or(r.askAll(first, first.Nodes, admin.InspectNode, func(int) (request, reply any) { return inspection, nil }), ErrNeedsConsent)
 	}
 	if err := refuseUnlisted(first.Survey); err != nil {
@@ -113,7 +116,7 @@ func (r Recovery) try(l *look, found *Findings) error {
 	ballot := (l.Ballot()>>chanceBits+1)<<chanceBits | r.Random()>>chanceBits
 	reports := make([]*recovery.Report, len(l.Nodes))
 	err := r.askAll(l, l.Nodes, admin.PauseNode, func(i int) (request, reply any) {
-		return recovery.PauseOrder{Node: l.Nodes[i].Member.ID, Branch: l.Nodes[i].Branch.ID, Ballot: ballot}, &reports[i]
+		return recovery.PauseOrder{Program: thisProgram, Node: l.Nodes[i].Member.ID, Branch: l.Nodes[i].Branch.ID, Ballot: ballot}, &reports[i]
 	})
 	if err != nil {
 		return err

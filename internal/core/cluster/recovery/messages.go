@@ -45,13 +45,22 @@ type Report struct {
 	Dispute string `json:"dispute,omitempty"`
 }
 
-// Inspection is the body of admin.InspectNode, if it has one. The node keeps the Listing.
+// Program says how new the program is that runs a recovery. It builds the next catalog, and would leave out
+// whatever it does not know. So a node gives no report to one that is older than its own.
+type Program struct {
+	// Supports is the highest cluster version that it follows. Releases before 0.7 leave it out.
+	Supports uint32 `json:"supports"`
+}
+
+// Inspection is the body of admin.InspectNode. The node keeps the Listing.
 type Inspection struct {
+	Program
 	Listing *folder.Listing `json:"listing,omitempty"`
 }
 
 // PauseOrder is the body of admin.PauseNode. The node must be this one, and still in this branch.
 type PauseOrder struct {
+	Program
 	Node   uint64 `json:"node"`
 	Branch uint64 `json:"branch"`
 	Ballot uint64 `json:"ballot"`
