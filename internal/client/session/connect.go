@@ -218,6 +218,7 @@ func (s *Session) adopt(conn *connection, welcome *wire.Welcome, mayRedirect boo
 		s.learn(welcome.Addrs)
 	}
 	conn.adoptedAt, s.firstToken = at, cmp.Or(s.firstToken, conn.token)
+	s.closeLeftOpen()
 	s.noteAlive()
 	conn.pingEvery, conn.due = pingAfter, at+blockedPingEvery
 	conn.timer.Ring = func() { s.watch(conn) }

@@ -2,6 +2,7 @@ package session
 
 import (
 	"bufio"
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -39,6 +40,8 @@ type connection struct {
 	// token is the hello's. Only the reader uses hasReread, which is set once the node has refused that token.
 	token     string
 	hasReread bool
+	// isLeftOpen is explained in left_open.go.
+	isLeftOpen bool
 	// adoptedAt is when the session began to use the connection.
 	adoptedAt time.Duration
 	// heardAt is when the node last sent anything.
@@ -122,16 +125,20 @@ func (s *Session) write(conn *connection, frames *[]byte) (more *[]byte) {
 	return conn.startWriting()
 }
 
-// drop closes conn. Its reader then fails and reconnects.
+// drop closes conn, unless it is left open. Its reader then fails and reconnects.
 func (s *Session) drop(conn *connection, why error) {
 	s.mu.Lock()
 	if s.conn == conn {
 		s.conn, s.unreachable = nil, why
 		s.hint.attempt = nil
 		conn.timer.Stop()
+		conn.isLeftOpen = errors.Is(why, errSilent) && len(s.claims) > 0 && s.leaveOpen(conn.raw)
 	}
+	isLeftOpen := conn.isLeftOpen
 	s.mu.Unlock()
-	_ = conn.raw.Close() // it may be closed already
+	if !isLeftOpen {
+		_ = conn.raw.Close() // it may be closed already
+	}
 }
 
 var epoch = time.Now()

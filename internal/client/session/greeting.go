@@ -24,9 +24,9 @@ const welcomeWait = 2 * time.Second
 // signWait is the further time that a node gets after each byte of its TLS handshake. One that has a crowd sends a few while the client waits for its turn.
 const signWait = limits.HandshakeSignGap + time.Second
 
-// connectWait bounds a try to reach a node's port. The kernel's own retries come ever further apart, so a longer
-// one would be late to find that a cut link is back.
-const connectWait = 2500 * time.Millisecond
+// connectWait bounds a try to reach a node's port. It allows for packets that take 1.5 s each way. The kernel's
+// own retries come ever further apart, so a longer one would be late to find that a cut link is back.
+const connectWait = 3250 * time.Millisecond
 
 var errNoGreeting = errors.New("no greeting")
 
@@ -68,11 +68,12 @@ func (s *Session) open(ctx context.Context, addr string, hello *wire.Hello, wait
 		attempt, cancel = context.WithTimeout(ctx, max(wait, welcomeWait))
 		defer cancel()
 	}
-	keep := context.AfterFunc(attempt, func() { _ = raw.Close() })
+	keep := context.AfterFunc(attempt, func() { s.giveUpGreeting(raw, hello) })
 	welcome, err := conn.greet(hello)
 	if !keep() {
-		err = fmt.Errorf("%w: %w", errNoGreeting, attempt.Err())
-	} else if err == nil {
+		return nil, welcome, fmt.Errorf("%w: %w", errNoGreeting, attempt.Err())
+	}
+	if err == nil {
 		err = checkVersion(welcome)
 	}
 	if err != nil {

@@ -62,6 +62,8 @@ type Session struct {
 	conn    *connection // nil while reconnecting
 	addrs   []string    // in the order to try them; the current node is last
 	cluster uint64
+	// leftOpen are the sockets that it has given up since its last connection, oldest first.
+	leftOpen []net.Conn
 	// connections counts the tries to make one.
 	connections uint32
 	// shards is Welcome.Shards, or 0 while no node has told it.
@@ -301,6 +303,7 @@ func (s *Session) shutDown(cause error) error {
 		s.err = cause
 	}
 	s.isShutDown = true
+	s.closeLeftOpen()
 	s.abandonTakes()
 	var undecided int
 	var undos []error

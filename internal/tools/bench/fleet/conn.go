@@ -3,6 +3,7 @@ package fleet
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net"
 	"slices"
 	"time"
@@ -24,7 +25,7 @@ type packet struct {
 	due time.Time
 }
 
-// slowConn is a connection over a line. It has no deadlines, since the library sets none.
+// slowConn is a connection over a line.
 type slowConn struct {
 	net.Conn
 	line *line
@@ -49,6 +50,9 @@ func (c *slowConn) Close() error {
 	c.close()
 	return nil
 }
+
+// SetDeadline is refused, so the library closes a connection that it would otherwise leave open.
+func (*slowConn) SetDeadline(time.Time) error { return errors.ErrUnsupported }
 
 func (c *slowConn) Read(p []byte) (int, error) {
 	if len(c.unread.data) == 0 && c.unread.err == nil {

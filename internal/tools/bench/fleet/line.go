@@ -13,7 +13,7 @@ import (
 )
 
 // dialTimeout is that of the library's own dialer.
-const dialTimeout = 2500 * time.Millisecond
+const dialTimeout = 3250 * time.Millisecond
 
 // line is one machine's end of a link. While it is cut, nothing passes: no data, no acknowledgement and no hang-up.
 type line struct {
@@ -43,9 +43,10 @@ func newLine(l *link, machine int, mayBeCut bool, fail func(error)) *line {
 }
 
 func (l *line) dial(ctx context.Context, addr string) (net.Conn, error) {
-	// On a cut line the kernel tries again after a second, and the library's own dialer gives up before the next try.
-	if l.isCut() && (!pace.Sleep(ctx, time.Second) || l.isCut()) {
-		pace.Sleep(ctx, dialTimeout-time.Second)
+	// On a cut line the kernel tries again after one second and after three, and the library's own dialer gives up before the next try.
+	staysCut := func(wait time.Duration) bool { return !pace.Sleep(ctx, wait) || l.isCut() }
+	if l.isCut() && staysCut(time.Second) && staysCut(2*time.Second) {
+		pace.Sleep(ctx, dialTimeout-3*time.Second)
 		return nil, cmp.Or(ctx.Err(), context.DeadlineExceeded)
 	}
 	if l.oneWay > 0 && !pace.Sleep(ctx, 2*l.oneWay) {

@@ -17,6 +17,7 @@ from . import owner, scout, wire
 from .addresses import AddressBook
 from .backoff import random_fraction
 from .fork import no_fork
+from .left_open import LeftOpen
 
 if TYPE_CHECKING:
     import ssl
@@ -31,8 +32,9 @@ _SCOUTED = 16
 _LEAST_WAIT = 0.5
 _MOST_WAIT = 16.0
 _TRIAL_WAIT = 5.0
-# The kernel repeats a try to connect ever more seldom, and would be late to see a cut link return.
-_CONNECT_WAIT = 2.5
+# This allows for packets that take 1.5 s each way. The kernel repeats a try to connect ever more
+# seldom, so a longer wait would be late to see a cut link return.
+_CONNECT_WAIT = 3.25
 # A node gets at least this long for its welcome, once its TLS handshake has shown that it is alive.
 _WELCOME_WAIT = 2.0
 # A node with a crowd sends a byte now and then while a TLS handshake waits for its turn. Each earns
@@ -146,6 +148,7 @@ class Dialer:
         self.addresses = list(dict.fromkeys((*target.addresses, *self._book.read())))
         # The socket being opened, so that a forked child can close its copy.
         self.socket: socket.socket | None = None
+        self.left_open = LeftOpen()
         self._target = target
         with no_fork:
             self._tls = _tls_context(target.ca) if target.ca else None
@@ -279,7 +282,7 @@ class Dialer:
                 hello["first_token"] = self._first_token
         if not self.is_trial:
             hello = {**hello, "number": next(self._numbers)}
-        sock = self._connect(address)
+        sock, has_listed_claims = self._connect(address), False
         try:
             if self._checks_owner:
                 owner.require_own_listener(sock)
@@ -293,6 +296,7 @@ class Dialer:
                     )
                     _shake_hands(sock, self._wait)
                     sock.settimeout(max(self._wait, _WELCOME_WAIT))
+                has_listed_claims = "claims" in hello and not self.is_trial
                 sock.sendall(wire.PREAMBLE + wire.frame(hello))
                 size = wire.body_size(_read(sock, wire.HEADER_BYTES))
                 welcome = wire.parse(_read(sock, size))
@@ -302,7 +306,10 @@ class Dialer:
             if has_rotated and "client" in welcome and welcome["client"] != self._known_as:
                 raise errors.Unauthorized(_CANNOT_ROTATE)
         except Exception as error:
-            sock.close()
+            if has_listed_claims and isinstance(error, TimeoutError):
+                self.left_open.add(sock)
+            else:
+                sock.close()
             # A certificate outside its dates is an outage, which time or a renewal will end.
             is_outage = self.cluster is not None and getattr(error, "verify_code", 0) in _BAD_DATES
             if not is_outage and (reason := getattr(error, "verify_message", None)):

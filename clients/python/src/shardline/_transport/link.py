@@ -200,6 +200,7 @@ class Link:
         for sock in (self._socket, *dialing, self._wake_reader, self._wake_writer):
             if sock is not None:
                 sock.close()
+        self._dialer.left_open.close_all()
 
     def _post(self, action: Callable[[], object]) -> None:
         self._inbox.append(action)
@@ -369,7 +370,10 @@ class Link:
         assert self._engine.stream is not None
         self._is_bound |= self._engine.stream.binds
         self._poll.unregister(self._socket)
-        self._socket.close()
+        if self._engine.stream.is_silent and self._engine.holdings.claims:
+            self._dialer.left_open.add(self._socket)
+        else:
+            self._socket.close()
         self._socket, self._stalled_write = None, 0
         self._lost_at, self._engine.is_paused = self._engine.clock.now, False
         self._engine.disconnected(trouble)
@@ -396,6 +400,7 @@ class Link:
             sock.close()
             return
         self._socket, self._refusals_left = sock, _REFUSALS_TOLERATED
+        self._dialer.left_open.close_all()
         self._poll.register(sock, select.POLLIN)
         with suppress(OSError):
             sock.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
@@ -432,6 +437,7 @@ class Link:
     def _dial_when_wanted(self) -> None:
         while self._dial_wanted.acquire() and not self.ended and self._next_dial is not None:
             self._next_dial()
+        self._dialer.left_open.close_all()
 
     def _try(self, address: str, hello: wire.Message, stream: Stream) -> None:
         opened = None
@@ -455,6 +461,7 @@ class Link:
         while untried:
             if self.ended:
                 return
+            self._dialer.left_open.close_old()
             address = untried.pop(0)
             try:
                 connection = self._dialer.open(address, hello)

@@ -25,6 +25,8 @@ class Stream:
         self.opened_at = clock.now
         # Why the owner should now close the socket and connect again.
         self.broken: str | None = None
+        # Whether that is only the node's silence.
+        self.is_silent = False
         # The nodes that were named by the `move` that broke it.
         self.toward: list[str] = []
         # Whether the first of them is to be tried before any other.
@@ -75,5 +77,5 @@ class Stream:
         if due is Due.PING:
             self.outgoing += _PING
         elif due is Due.LEAVING:
-            self.broken = "the node stopped answering"
+            self.broken, self.is_silent = "the node stopped answering", True
         return again
