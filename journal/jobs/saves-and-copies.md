@@ -1,6 +1,6 @@
 # Saved progress and second copies
 
-This design is modelled in [saves.pml](../../models/saves.pml). [Where a saved state lives](where-saves-live.md) says how saves were built, and [Choosing second copies](second-copies.md) how copies were.
+Cluster version 7 has [other rules](a-copy-only-helps.md) for who may save. This design is modelled in [saves.pml](../../models/saves.pml). [Where a saved state lives](where-saves-live.md) says how saves were built, and [Choosing second copies](second-copies.md) how copies were.
 
 ## The problem
 

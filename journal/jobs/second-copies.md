@@ -1,6 +1,6 @@
 # Choosing second copies
 
-[Saved progress and second copies](saves-and-copies.md) has the rules that keep two claims on one job safe. This entry is about which jobs get a copy, where it runs, and how a worker asks.
+[Saved progress and second copies](saves-and-copies.md) has the rules that keep two claims on one job safe. This entry is about which jobs get a copy, where it runs, and how a worker asks. [Later changes](a-copy-only-helps.md) have the present figures.
 
 ## The problem
 

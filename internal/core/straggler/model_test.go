@@ -14,7 +14,7 @@ import (
 )
 
 // This is a model of whole campaigns, in which the package's own rules choose the copies. It has one shard and one gateway,
-// and requests take no time. `go test -run Model -v -full` prints the figures of journal/jobs/second-copies.md.
+// and requests take no time. `go test -run Model -v -full` prints the figures of journal/jobs/a-copy-only-helps.md.
 
 var full = flag.Bool("full", false, "run the model at full size, with each rule left out in turn")
 
@@ -493,6 +493,7 @@ func TestModel(t *testing.T) {
 				} else if r.name == "chosen" {
 					require.Less(t, worst.end, 2.0)
 					require.Less(t, worst.needless, 1.0)
+					require.True(t, c.saveEvery == 0 || worst.doubled < 1, "copies and their fetches cost %.2f%%", worst.doubled)
 				}
 			})
 		}

@@ -1,5 +1,5 @@
 // Package straggler decides which running jobs get a second copy, and on which idle worker. It has no clock and makes no
-// requests, so that model_test.go can run whole campaigns on it. journal/jobs/second-copies.md has their figures.
+// requests, so that model_test.go can run whole campaigns on it. journal/jobs/a-copy-only-helps.md has their figures.
 //
 // Each shard keeps a [Record] of its finished jobs. A gateway that has idle workers asks all shards for a [Survey], adds up
 // their [Findings], and derives the [Limits] that say which jobs are behind. None of this bears on safety.
