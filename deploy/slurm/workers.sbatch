@@ -46,7 +46,8 @@ worker=$!
 listener=
 if [[ -n ${SLURM_JOB_ID-} ]]; then
   exec 7> >(
-    srun --overlap --immediate=60 --quiet --nodes 1 --ntasks 1 --job-name notice cat - &>/dev/null || true
+    unset SLURM_MEM_PER_{CPU,GPU,NODE} # One may come from the job that submitted this one, and srun refuses two.
+    srun --overlap --immediate=60 --quiet --nodes 1 --ntasks 1 --job-name notice cat - >/dev/null || true
     if preempted; then kill -USR1 $$; fi
   )
   listener=$!

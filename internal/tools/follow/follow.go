@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // mostFailures is how many workers may fail, with no sign of success between them, before no more are submitted.
@@ -21,30 +22,35 @@ var ErrFailing = errors.New("workers keep failing")
 type State int
 
 // The states. An Ended worker has exited with 0 or used up its time, and an Interrupted one was ended from outside, which proves nothing.
+// A Blocked one is queued, but cannot start unless a person steps in. A Forgotten one has ended, and the scheduler no longer knows how.
 const (
 	Pending State = iota
+	Blocked
 	Running
 	Ended
 	Interrupted
 	Failed
+	Forgotten
 )
 
 // Worker is one job of the scheduler.
 type Worker struct {
 	ID    string
 	State State
+	// Reason is the scheduler's word for why a queued one has not started, if it has any.
+	Reason string
 }
 
 // Scheduler starts workers.
 type Scheduler interface {
-	// List returns the campaign's pending and running workers, and once each of those that have since ended.
+	// List returns the campaign's queued and running workers, and once each of those that have since ended.
 	List(ctx context.Context) ([]Worker, error)
 	// Submit adds one worker. After an error that is ErrUntracked, it must not be called again.
 	Submit(ctx context.Context) error
-	// Withdraw cancels those of the workers that are still pending.
+	// Withdraw cancels those of the workers that are still queued.
 	Withdraw(ctx context.Context, ids []string) error
-	// Explain says how a worker has ended, with the end of its log.
-	Explain(ctx context.Context, id string) string
+	// Explain says how a worker has ended, with the end of its log, or why it is blocked.
+	Explain(ctx context.Context, worker Worker) string
 }
 
 // ErrUntracked says that a submission may have made workers that cannot be counted.
@@ -82,6 +88,8 @@ type Follower struct {
 	cause    string
 	// window, unless it is 0, takes the place of Backlog. A failure sets it to 1, and each round without one doubles it.
 	window int
+	// waitsFor is what was last said of why no worker runs.
+	waitsFor string
 }
 
 // Adjust is one round. Only an error that is ErrFailing or ErrUntracked is final.
@@ -91,6 +99,10 @@ func (f *Follower) Adjust(ctx context.Context, demand Demand) error {
 		return err
 	}
 	f.judge(ctx, workers, demand)
+	if err := f.Scheduler.Withdraw(ctx, idsOf(workers, Blocked)); err != nil {
+		return err
+	}
+	f.sayWhyNoneRuns(workers)
 	pending, running := idsOf(workers, Pending), len(idsOf(workers, Running))
 	wanted := int(min((demand.Waiting+demand.Claimed+int64(f.Slots)-1)/int64(f.Slots), int64(f.Max)))
 	switch {
@@ -107,20 +119,27 @@ func (f *Follower) Adjust(ctx context.Context, demand Demand) error {
 
 // judge counts the failures among the workers that have ended since the last round.
 func (f *Follower) judge(ctx context.Context, workers []Worker, demand Demand) {
-	ended, failed := idsOf(workers, Ended), idsOf(workers, Failed)
 	wasHalted := f.failures >= mostFailures
 	hasAdvanced := demand.Done > f.last.Done || demand.Waiting+demand.Claimed < f.last.Waiting+f.last.Claimed
 	isStuck := !hasAdvanced && demand.isUnserved()
+	var failed []Worker
+	for _, worker := range workers {
+		hasFailed := worker.State == Failed || worker.State == Blocked
+		switch worker.State {
+		case Ended: // A worker with the wrong pattern, or none, exits with 0 and leaves the jobs untouched.
+			if hasFailed = isStuck && !f.isExcused(worker); !hasFailed {
+				f.failures = 0
+			}
+		case Forgotten: // It has failed, unless it may have finished jobs, had none to do, or was seen at work.
+			hasFailed = !hasAdvanced && demand.Waiting > 0 && !f.isExcused(worker)
+		default:
+		}
+		if hasFailed {
+			failed = append(failed, worker)
+		}
+	}
 	if !isStuck {
 		f.excused = workers
-	}
-	for _, id := range ended {
-		// A worker with the wrong pattern, or none, exits with 0 and leaves the jobs untouched.
-		if isStuck && !slices.ContainsFunc(f.excused, func(w Worker) bool { return w.ID == id && w.State == Running }) {
-			failed = append(failed, id)
-		} else {
-			f.failures = 0
-		}
 	}
 	if hasAdvanced {
 		f.failures = 0
@@ -131,6 +150,28 @@ func (f *Follower) judge(ctx context.Context, workers []Worker, demand Demand) {
 	}
 	if len(failed) > 0 {
 		f.fail(len(failed), f.Scheduler.Explain(ctx, failed[len(failed)-1]))
+	}
+}
+
+func (f *Follower) isExcused(worker Worker) bool {
+	return slices.ContainsFunc(f.excused, func(w Worker) bool { return w.ID == worker.ID && w.State == Running })
+}
+
+// sayWhyNoneRuns logs the reasons of the pending workers whenever they change, unless some worker is running.
+func (f *Follower) sayWhyNoneRuns(workers []Worker) {
+	var reasons []string
+	for _, worker := range workers {
+		if worker.State == Running {
+			f.waitsFor = ""
+			return
+		} else if worker.State == Pending && worker.Reason != "" {
+			reasons = append(reasons, worker.Reason)
+		}
+	}
+	slices.Sort(reasons)
+	if text := strings.Join(slices.Compact(reasons), "; "); text != "" && text != f.waitsFor {
+		f.waitsFor = text
+		f.Log("no worker is running, and the scheduler gives these reasons for the pending ones: " + text)
 	}
 }
 
@@ -157,13 +198,13 @@ func (f *Follower) submit(ctx context.Context, count, pending, running int) (err
 	return nil
 }
 
-// Stop withdraws the pending workers. The running ones go on.
+// Stop withdraws the queued workers. The running ones go on.
 func (f *Follower) Stop(ctx context.Context) error {
 	workers, err := f.Scheduler.List(ctx)
 	if err != nil {
 		return err
 	}
-	return f.Scheduler.Withdraw(ctx, idsOf(workers, Pending))
+	return f.Scheduler.Withdraw(ctx, append(idsOf(workers, Pending), idsOf(workers, Blocked)...))
 }
 
 func idsOf(workers []Worker, state State) (ids []string) {

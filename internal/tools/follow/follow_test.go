@@ -26,7 +26,7 @@ func (q *queue) List(context.Context) ([]Worker, error) {
 func (q *queue) Submit(context.Context) error {
 	if q.submitErr == nil {
 		q.submitted++
-		q.workers = append(q.workers, Worker{strconv.Itoa(q.submitted), Pending})
+		q.workers = append(q.workers, Worker{ID: strconv.Itoa(q.submitted)})
 	}
 	return q.submitErr
 }
@@ -36,7 +36,7 @@ func (q *queue) Withdraw(_ context.Context, ids []string) error {
 	return nil
 }
 
-func (q *queue) Explain(_ context.Context, id string) string { return "the log of " + id }
+func (q *queue) Explain(_ context.Context, w Worker) string { return "the log of " + w.ID }
 
 func (q *queue) move(from, to State) {
 	for i := range q.workers {
@@ -112,7 +112,7 @@ func TestCancelledWorkersAreReplaced(t *testing.T) {
 
 func TestFailuresBesideWorkingWorkersOnlySlowTheSubmissions(t *testing.T) {
 	f, q := newFollower(Limits{Slots: 1, Max: 100, Backlog: 8})
-	q.workers = []Worker{{"sound", Running}}
+	q.workers = []Worker{{ID: "sound", State: Running}}
 	round := func(done uint64) int {
 		before := q.submitted
 		require.NoError(t, f.Adjust(t.Context(), Demand{Waiting: 1000, Claimed: 1, Done: done}))
@@ -131,7 +131,7 @@ func TestFailuresBesideWorkingWorkersOnlySlowTheSubmissions(t *testing.T) {
 
 func TestRefusedSubmissionsEndTheFollowerOnlyIfItHasNoWorker(t *testing.T) {
 	f, q := newFollower(Limits{Slots: 1, Max: 5, Backlog: 5})
-	q.workers, q.submitErr = []Worker{{"queued", Pending}}, errors.New("over the limit")
+	q.workers, q.submitErr = []Worker{{ID: "queued"}}, errors.New("over the limit")
 	for range 10 {
 		require.Equal(t, q.submitErr, f.Adjust(t.Context(), Demand{Waiting: 5}))
 	}
