@@ -89,7 +89,8 @@ type App interface {
 	// LeaderChanged says that Leader(shard) now gives another answer.
 	LeaderChanged(shard uint32)
 	// Load counts the commands that the local leader of shard has applied, and those of them that any part of a wide bag could have had.
-	Load(shard uint32) (all, spread uint64)
+	// A large command counts as many, and bulk is the share that stands only for bytes.
+	Load(shard uint32) (all, spread, bulk uint64)
 	// Contents returns those that the local replica of shard will have once it has applied these entries.
 	Contents(shard uint32, unapplied [][]byte) recovery.Contents
 	// Relocate asks some of the clients in the last SetCensus to move.

@@ -53,8 +53,11 @@ type replica struct {
 	// These are the shares of commands and load that wide bags have spread here.
 	spreadCommands uint64
 	spreadLoad     float64
-	commands       uint64
-	sampledAt      time.Duration
+	// These are the shares that stand only for bytes. They weigh in placement, and are not shown as commands.
+	bulkCommands uint64
+	bulkLoad     float64
+	commands     uint64
+	sampledAt    time.Duration
 }
 
 func (r *replica) Apply(index uint64, data []byte) {
@@ -236,17 +239,19 @@ func (r *replica) sampleLoad() {
 		return
 	}
 	now := r.c.env.Now()
-	commands, spread := r.c.app.Load(r.group)
+	commands, spread, bulk := r.c.app.Load(r.group)
 	if r.sampledAt != 0 && now > r.sampledAt && commands >= r.commands {
 		seconds := (now - r.sampledAt).Seconds()
 		rate, spreadRate := float64(commands-r.commands)/seconds, float64(spread-r.spreadCommands)/seconds
+		bulkRate := float64(bulk-r.bulkCommands) / seconds
 		if r.load < 0 {
-			r.load, r.spreadLoad = rate, spreadRate
+			r.load, r.spreadLoad, r.bulkLoad = rate, spreadRate, bulkRate
 		}
+		r.bulkLoad += (bulkRate - r.bulkLoad) / 2
 		r.load += (rate - r.load) / 2
 		r.spreadLoad += (spreadRate - r.spreadLoad) / 2
 	}
-	r.commands, r.spreadCommands, r.sampledAt = commands, spread, now
+	r.commands, r.spreadCommands, r.bulkCommands, r.sampledAt = commands, spread, bulk, now
 }
 
 // handOver starts a transfer to the first of successors, from offset on, that can
@@ -321,15 +326,16 @@ func (c *Cluster) spreadGroups() (groups []uint32) {
 	return groups
 }
 
-// ledGroups describes what this node leads, with the groups' members if asked.
-func (c *Cluster) ledGroups(withMembers bool) []ledGroup {
+// ledGroups describes what this node leads. For a status, the groups have their members, and their load leaves mere bytes out.
+func (c *Cluster) ledGroups(isForStatus bool) []ledGroup {
 	groups := make([]ledGroup, len(c.replicas.led))
 	for i, r := range c.replicas.led {
 		group := &groups[i]
 		group.Group, group.Term, group.Load = r.group, r.term, float32(r.load)
-		if !withMembers {
+		if !isForStatus {
 			continue
 		}
+		group.Load = float32(r.load - r.bulkLoad)
 		status, _ := c.host.Status(r.group)
 		for _, member := range status.Progress {
 			if member.Snapshot {

@@ -218,10 +218,10 @@ func (a testApp) OpenShard(shard uint32, s *store.Shard, g consensus.Group) cons
 func (testApp) Deliver(cluster.NodeID, []byte) {}
 func (testApp) Relocate([]topology.Relocation) {}
 func (testApp) LeaderChanged(uint32)           {}
-func (a testApp) Load(shard uint32) (all, spread uint64) {
+func (a testApp) Load(shard uint32) (all, spread, bulk uint64) {
 	// Loads wobble by a tenth.
 	wobble := a.Life().Random() % (a.rates[shard]/10 + 1)
-	return a.rates[shard]*uint64(a.Life().Now().Milliseconds())/1000 + wobble, 0
+	return a.rates[shard]*uint64(a.Life().Now().Milliseconds())/1000 + wobble, 0, 0
 }
 
 type counter struct {

@@ -94,4 +94,4 @@ func (b *back) LeaderChanged(shard uint32) {
 	b.post(func() { b.front.leaderChanged(shard, leader) })
 }
 
-func (b *back) Load(shard uint32) (all, spread uint64) { return b.host.Load(shard) }
+func (b *back) Load(shard uint32) (all, spread, bulk uint64) { return b.host.Load(shard) }

@@ -11,8 +11,12 @@ const (
 // Acknowledged is the message with which a shard answers the repeat of a take whose tuples it has freed.
 const Acknowledged = "the take was acknowledged"
 
-// Outrun is the message of a ClaimLost whose job had a second copy.
-const Outrun = "another worker ran this job too, and has finished it first"
+// These are the messages of a ClaimLost whose cause the shard remembers. Worker loops go by them.
+const (
+	TakenBack = "the job was taken back; it may have gone to another worker"
+	Outrun    = "another worker ran this job too, and has finished it first"
+	Overtaken = "a second copy of the job has saved first, so this run's claim has ended, which costs the job no try"
+)
 
 var withoutPromise = strings.NewReplacer(TimedOutAtClient, "timed out", TimedOutAtNode, "timed out")
 

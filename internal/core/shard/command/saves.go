@@ -54,7 +54,7 @@ func (r SaveRefusal) Err() *errcode.Error {
 	case SaveShadowed:
 		return errcode.New(errcode.Shadowed, "a second copy of the job is running, and only that may save")
 	case SaveOvertaken:
-		return errcode.New(errcode.ClaimLost, "a second copy of the job has saved first, so this run's claim has ended, which costs the job no try")
+		return errcode.New(errcode.ClaimLost, errcode.Overtaken)
 	case SaveHasLowSerial:
 		return errcode.New(errcode.Conflict, "the state was not saved, since its serial is not above that of the claim's last save")
 	case SaveOverQuota:

@@ -10,7 +10,7 @@ import (
 func TestALargeCommandCountsAsMuchLoad(t *testing.T) {
 	r := newRig(t, 1)
 	load := func() uint64 {
-		all, _ := r.host.Load(0)
+		all, _, _ := r.host.Load(0)
 		return all
 	}
 	r.do(r.request(outOf(jobNumber(0))))

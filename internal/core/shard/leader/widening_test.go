@@ -146,8 +146,8 @@ func TestThePartsOfABagThatIsToStayWideDoNotAskToBeDrained(t *testing.T) {
 	p := newPolicyRig(t)
 	p.choose(admin.Wide)
 	p.pass(time.Second)
-	before, _ := p.host.Load(p.home)
+	before, _, _ := p.host.Load(p.home)
 	p.pass(70 * time.Second)
-	after, _ := p.host.Load(p.home)
+	after, _, _ := p.host.Load(p.home)
 	require.Equal(t, before, after)
 }

@@ -97,6 +97,25 @@ func (c *Claim) Age(now uint64) uint64 {
 // IsNear reports whether one command made both claims. That may be denied of a large batch's.
 func (c *Claim) IsNear(other *Claim) bool { return other != nil && c.run == other.run }
 
+// downtime is the gap in a shard's log in which this node started. If the whole shard was down, no job could finish in it.
+type downtime struct{ startStamp, millis uint64 }
+
+// SetStartStamp gives the cluster's clock at this node's start.
+func (m *Machine) SetStartStamp(stamp uint64) { m.downtime.startStamp = stamp }
+
+// note sees the stamp of each entry, after the highest before it.
+func (d *downtime) note(before, stamp uint64) {
+	if before < d.startStamp && d.startStamp <= stamp {
+		d.millis = stamp - before
+	}
+}
+
+// blurs reports whether a claim may have spent a notable share of its length waiting for the shard to return.
+func (d *downtime) blurs(claimStamp, millis uint64) bool {
+	const notableShare = 8
+	return claimStamp < d.startStamp && d.millis > millis/notableShare
+}
+
 // timeJobs counts the lengths of finished claims, which are all of one bag.
 func (m *Machine) timeJobs(bag *claimedBag, claims []*Claim) {
 	if bag.lengths == nil {
@@ -115,8 +134,8 @@ func (m *Machine) timeJobs(bag *claimedBag, claims []*Claim) {
 	}
 	lengths := bag.lengths
 	for _, claim := range claims {
-		if claim.run.stamp != 0 {
-			lengths.add(claim.RunTime(m.Stamp), m.Stamp)
+		if length := claim.RunTime(m.Stamp); claim.run.stamp != 0 && !m.downtime.blurs(claim.run.stamp, length) {
+			lengths.add(length, m.Stamp)
 		}
 	}
 	lengths.fade(m.Stamp)
@@ -173,8 +192,10 @@ func (t *takenBack) add(secret uint64) {
 
 func (t *takenBack) has(secret uint64) bool { return t.recent[secret] || t.earlier[secret] }
 
-// AnyTakenBack reports whether WasTakenBack or WasOutrun may be true of some claim.
-func (m *Machine) AnyTakenBack() bool { return m.takenBack.recent != nil || m.outrun.recent != nil }
+// AnyTakenBack reports whether WasTakenBack, WasOutrun or WasOvertaken may be true of some claim.
+func (m *Machine) AnyTakenBack() bool {
+	return m.takenBack.recent != nil || m.outrun.recent != nil || m.overtaken.recent != nil
+}
 
 // WasTakenBack reports whether this replica remembers that a claim was taken back.
 func (m *Machine) WasTakenBack(secret uint64) bool { return m.takenBack.has(secret) }

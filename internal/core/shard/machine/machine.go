@@ -87,6 +87,7 @@ type Machine struct {
 	notes     noteIndex
 	takenBack takenBack
 	outrun    takenBack
+	overtaken takenBack
 	copies    *secondcopy.Table
 	// hasCopyable is set once this process has known a claim that allows second copies.
 	hasCopyable bool
@@ -95,6 +96,7 @@ type Machine struct {
 	pieces      pieces
 	saves       *saves.Book
 	lengths     map[store.BagKey]*jobLengths
+	downtime    downtime
 
 	// expected is what Prefetch is to read, and prefetched keeps those reads from being optimized away.
 	expected   expected
@@ -152,6 +154,7 @@ func (m *Machine) decodeOver(c *command.Logged, encoded []byte) (rest []byte) {
 // them decoded already, calls this and Execute in place of Apply.
 func (m *Machine) Enter(entry []byte) (commands []byte) {
 	m.Stamp, commands = base.SplitEntry(entry)
+	m.downtime.note(m.ledger.clock, m.Stamp)
 	m.ledger.clock = max(m.ledger.clock, m.Stamp)
 	m.Tenures.CountEntry()
 	return commands

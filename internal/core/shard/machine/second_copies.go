@@ -258,6 +258,7 @@ func (m *Machine) endOvertaken(holder *Claim) {
 	pair := m.copies.Of(holder.Secret())
 	pair.Ended = max(pair.Ended, pair.Replaced) + 1
 	m.copies.Put(pair)
+	m.overtaken.add(holder.Secret())
 	m.handBackAhead(holder, m.noteWithCopies(holder), 0)
 }
 
@@ -380,3 +381,6 @@ func (m *Machine) JobRecords(space uint64, pattern *tuple.Pattern) []*straggler.
 
 // WasOutrun reports whether this replica remembers that a claim has ended because its job's other run finished.
 func (m *Machine) WasOutrun(secret uint64) bool { return m.outrun.has(secret) }
+
+// WasOvertaken is WasOutrun for a claim whose job's other run has saved first.
+func (m *Machine) WasOvertaken(secret uint64) bool { return m.overtaken.has(secret) }
