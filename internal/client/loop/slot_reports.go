@@ -39,7 +39,9 @@ func (l *loop) bookLoss(claim *claimed.Job, callErr error) {
 	case errcode.Is(callErr, errcode.NoSpace):
 		l.meter.Forget(run)
 		return
-	case isLost && l.space.Session.ConnectionAge() < clock()-claim.Arrived, callErr != nil && !isLost:
+	case isLost && strings.Contains(callErr.Error(), errcode.TakenBack):
+		part = bill.Failures
+	case isLost && l.ranOutInOutage(claim, callErr), callErr != nil && !isLost:
 		part = bill.Outages
 	case isLost && l.Lease.MaxAgeMillis > 0 && clock()-claim.Requested >= fromMillis(l.Lease.MaxAgeMillis):
 		part = bill.Failures
@@ -56,6 +58,34 @@ func (l *loop) bookLoss(claim *claimed.Job, callErr error) {
 	l.meter.Book(run, part)
 }
 
+// ranOutInOutage reports whether a lost claim is older than the connection, and nothing else accounts for its loss.
+func (l *loop) ranOutInOutage(claim *claimed.Job, loss error) bool {
+	now := clock()
+	connectedAt, expiresAt := now-l.space.Session.ConnectionAge(), claim.Requested+fromMillis(l.Lease.MaxAgeMillis)
+	hasAgedSince := l.Lease.MaxAgeMillis > 0 && connectedAt < expiresAt && expiresAt <= now
+	wasBeaten := strings.Contains(loss.Error(), errcode.Outrun) || strings.Contains(loss.Error(), errcode.Overtaken)
+	return claim.Arrived < connectedAt && !hasAgedSince && !wasBeaten
+}
+
+// outageWatch finds how much of the time between two readings was an outage. A session does not
+// notice a frozen node at once, so the reports' long waits count too, if they come to more.
+type outageWatch struct {
+	// counted is the session's time in outages at the last reading.
+	counted, waited time.Duration
+}
+
+func (w *outageWatch) noteWait(since time.Duration) {
+	if waited := clock() - since; waited >= connectionPoll {
+		w.waited += waited
+	}
+}
+
+func (w *outageWatch) take(inOutages time.Duration) time.Duration {
+	length := max(inOutages-w.counted, w.waited)
+	*w = outageWatch{counted: inOutages}
+	return length
+}
+
 func (l *loop) startSlotReports() (stop func()) {
 	l.space.Session.NoteLoop()
 	reporting, cancel := context.WithCancel(l.ending)
@@ -68,6 +98,7 @@ func (l *loop) startSlotReports() (stop func()) {
 // as soon as the runs have ended after a notice. The machine may be gone before its last one, and what they saved would count as lost.
 func (l *loop) reportSlots(reporting context.Context) {
 	report := wire.SlotReport{Loop: rand.Uint32(), IsFirst: true}
+	outages := &outageWatch{counted: l.space.Session.TimeInOutages()}
 	resting, wake := context.WithCancel(reporting)
 	defer wake()
 	defer context.AfterFunc(l.vacated, wake)()
@@ -76,10 +107,7 @@ func (l *loop) reportSlots(reporting context.Context) {
 		if resting.Err() != nil {
 			resting = reporting
 		}
-		period := l.sendSlotReport(reporting, report, usualPeriod)
-		if waited := clock() - sentAt; waited >= connectionPoll {
-			l.meter.NoteOutage(waited)
-		}
+		period := l.sendSlotReport(reporting, report, usualPeriod, outages)
 		// The node of a new connection has yet to hear of the loop.
 		for pace.Sleep(resting, min(period-(clock()-sentAt), connectionPoll)) {
 			if since := clock() - sentAt; since >= period || l.space.Session.ConnectionAge() < since {
@@ -95,7 +123,24 @@ func (l *loop) reportSlots(reporting context.Context) {
 	if err := l.ownFailure(); err != nil {
 		last.Error, last.Host = claimed.FitError(headAndTail(err.Error())), hostName()
 	}
-	l.sendSlotReport(l.ending, last, wait)
+	l.sendSlotReport(l.ending, last, wait, outages)
+}
+
+// ReportFailedStart tells the node of the error with which a worker ends before it has a loop. It does without an answer.
+func ReportFailedStart(ctx context.Context, space *Space, config Config, cause error) {
+	ctx, cancel := context.WithTimeout(ctx, lastReportWait)
+	defer cancel()
+	report := wire.SlotReport{Loop: rand.Uint32(), IsFirst: true, IsLast: true, Error: claimed.FitError(headAndTail(cause.Error())), Host: hostName()}
+	names := config.Spaces
+	if len(names) == 0 {
+		names = []string{space.Name}
+	}
+	for _, name := range names {
+		if id, err := space.Session.SpaceID(ctx, name); err == nil {
+			jobs := config.Stages[len(config.Stages)-1]
+			_, _ = space.Session.Call(ctx, &wire.Request{Op: wire.OpPing, Space: id, Pattern: jobs.Encoded, Body: wire.Append(nil, &report)})
+		}
+	}
 }
 
 // ownFailure returns the error that is ending the loop, if the fault lies with this worker.
@@ -120,18 +165,33 @@ func headAndTail(text string) string {
 	return lines[0] + " ... " + strings.TrimSpace(lines[len(lines)-1])
 }
 
+// isHeldBack reports whether the loop's claims wait for a pause or a rate, beside a job. It gives a silent shard
+// little time, since other workers go by the report that waits for this.
+func (l *loop) isHeldBack(ctx context.Context) bool {
+	if !l.meter.MayBeHeldBack() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectionPoll/2)
+	defer cancel()
+	reply, err := l.space.callAtOnce(ctx, &wire.Request{Op: wire.OpRdp, Pattern: l.jobs.Encoded})
+	return err != nil || reply.Count > 0
+}
+
 // sendSlotReport fills a report in, and returns when the next is due. That makes up for this one if it is lost.
-func (l *loop) sendSlotReport(patience context.Context, report wire.SlotReport, limit time.Duration) (period time.Duration) {
+func (l *loop) sendSlotReport(patience context.Context, report wire.SlotReport, limit time.Duration, outages *outageWatch) (period time.Duration) {
 	ctx, cancel := context.WithTimeout(patience, limit)
 	defer cancel()
+	began := clock()
 	space, err := l.space.Session.SpaceID(ctx, l.space.Name)
 	l.meter.Enter(space, clock())
 	state := meter.Supplied
 	if report.IsLast {
 		state = meter.Ended
-	} else if l.blocked.Load() > 0 {
+	} else if l.blocked.Load() > 0 && (err != nil || !l.isHeldBack(ctx)) {
 		state = meter.Dry
 	}
+	outages.noteWait(began)
+	l.meter.NoteOutage(outages.take(l.space.Session.TimeInOutages()))
 	reading := l.meter.Read(clock(), state)
 	if err != nil {
 		return usualPeriod
@@ -140,6 +200,7 @@ func (l *loop) sendSlotReport(patience context.Context, report wire.SlotReport, 
 	report.Account, report.Speed, report.Tag = &reading.Account, reading.Speed, l.Lease.Tag
 	report.Offer, report.TakesNoJobs = l.offerToLeave(), l.takesNoJobs()
 	l.isSidelined.Store(report.TakesNoJobs)
+	defer outages.noteWait(clock())
 	reply, err := l.space.Session.Call(ctx, &wire.Request{Op: wire.OpPing, Space: reading.Space, Pattern: l.jobs.Encoded, Body: wire.Append(nil, &report)})
 	var advice bill.Advice
 	if err == nil && len(reply.Body) > 0 && wire.Decode(reply.Body, &advice) == nil {

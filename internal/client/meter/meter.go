@@ -177,6 +177,13 @@ func (m *Meter) Hear(advice bill.Advice, stamp uint64) {
 	m.lastIdle -= outage
 }
 
+// MayBeHeldBack reports whether the last answer has told of a pause or a rate.
+func (m *Meter) MayBeHeldBack() bool {
+	m.pool.mu.Lock()
+	defer m.pool.mu.Unlock()
+	return m.advice.MayHoldBack
+}
+
 // NoteOutage says that the loop has been without an answering node for some of the time since the last reading.
 func (m *Meter) NoteOutage(length time.Duration) {
 	m.pool.mu.Lock()

@@ -91,6 +91,8 @@ type Advice struct {
 	UsualMicros uint64 `msg:"usual_us,omitempty"`
 	// IsBusy says that some job of its space is running.
 	IsBusy bool `msg:"busy,omitempty"`
+	// MayHoldBack says that a pause or a rate may keep waiting jobs from it.
+	MayHoldBack bool `msg:"may_hold_back,omitempty"`
 	// MayLeave takes its Offer, unless more than Room jobs are waiting. The loops that stay can take that many besides its own.
 	MayLeave bool   `msg:"may_leave,omitempty"`
 	Room     uint64 `msg:"room,omitempty"`

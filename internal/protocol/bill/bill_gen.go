@@ -104,8 +104,8 @@ func (z *Account) Msgsize() (s int) {
 func (z *Advice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.TroubleMillis == 0 {
 		zb0001Len--
@@ -119,13 +119,17 @@ func (z *Advice) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.MayLeave == false {
+	if z.MayHoldBack == false {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Room == 0 {
+	if z.MayLeave == false {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.Room == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -151,11 +155,16 @@ func (z *Advice) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.IsBusy)
 		}
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "may_hold_back"
+			o = append(o, 0xad, 0x6d, 0x61, 0x79, 0x5f, 0x68, 0x6f, 0x6c, 0x64, 0x5f, 0x62, 0x61, 0x63, 0x6b)
+			o = msgp.AppendBool(o, z.MayHoldBack)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "may_leave"
 			o = append(o, 0xa9, 0x6d, 0x61, 0x79, 0x5f, 0x6c, 0x65, 0x61, 0x76, 0x65)
 			o = msgp.AppendBool(o, z.MayLeave)
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "room"
 			o = append(o, 0xa4, 0x72, 0x6f, 0x6f, 0x6d)
 			o = msgp.AppendUint64(o, z.Room)
@@ -206,6 +215,12 @@ func (z *Advice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsBusy")
 				return
 			}
+		case "may_hold_back":
+			z.MayHoldBack, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MayHoldBack")
+				return
+			}
 		case "may_leave":
 			z.MayLeave, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -232,7 +247,7 @@ func (z *Advice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Advice) Msgsize() (s int) {
-	s = 1 + 10 + msgp.Uint64Size + 11 + msgp.Uint64Size + 9 + msgp.Uint64Size + 5 + msgp.BoolSize + 10 + msgp.BoolSize + 5 + msgp.Uint64Size
+	s = 1 + 10 + msgp.Uint64Size + 11 + msgp.Uint64Size + 9 + msgp.Uint64Size + 5 + msgp.BoolSize + 14 + msgp.BoolSize + 10 + msgp.BoolSize + 5 + msgp.Uint64Size
 	return
 }
 

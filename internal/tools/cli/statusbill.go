@@ -30,24 +30,40 @@ func (r *statusReport) addBills(bags *admin.Bags, areKept bool, spaces []admin.S
 }
 
 // billsText returns a section on the spaces that have had worker loops, if there are any.
-func billsText(spaces []spaceReport) (sections []string) {
+func billsText(spaces []spaceReport, bags []bagReport) (sections []string) {
 	spaces = slices.DeleteFunc(slices.Clone(spaces), func(s spaceReport) bool { return s.Bill == nil || s.Bill.PaidSeconds == 0 })
 	slices.SortStableFunc(spaces, func(a, b spaceReport) int { return cmp.Compare(b.Bill.PaidSeconds, a.Bill.PaidSeconds) })
 	var rows []string
-	var note string
+	var note, holds string
 	for _, s := range spaces {
 		paid := slotTimeText(s.Bill.PaidSeconds)
 		if s.Bill.Partial {
 			paid += " or more"
 			note = "\nOnly worker loops of release 0.6 or later are billed. Others have finished jobs too, as over HTTP or with Python's jobs."
 		}
+		holds += heldBackText(s, bags)
 		inProgress := 100 * s.Bill.InProgressSeconds / s.Bill.PaidSeconds
 		rows = append(rows, fmt.Sprintf("%s\t%s\t%.1f%%\t%.1f%%\t%s", s.Name, paid, inProgress, s.Bill.LostPercent, causesText(s.Bill)))
 	}
 	if rows == nil {
 		return nil
 	}
-	return []string{table("SPACE\tPAID\tIN PROGRESS\tLOST\tLOST TO", rows) + note}
+	return []string{table("SPACE\tPAID\tIN PROGRESS\tLOST\tLOST TO", rows) + holds + note}
+}
+
+// heldBackText names the pause or the rate for which a space's idle slots are waiting, if there is one.
+func heldBackText(space spaceReport, bags []bagReport) string {
+	i := slices.IndexFunc(bags, func(bag bagReport) bool {
+		return bag.Space == space.Name && bag.Waiting > 0 && (bag.Paused || bag.Rate > 0)
+	})
+	if i < 0 {
+		return ""
+	}
+	cause := "a pause"
+	if !bags[i].Paused {
+		cause = "a rate of " + rateText(bags[i].Rate)
+	}
+	return fmt.Sprintf("\nIn the space %q, %s holds jobs back. The slots that wait for them count as idle.", space.Name, cause)
 }
 
 // causesText lists the causes that show in one decimal, largest first.

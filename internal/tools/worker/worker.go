@@ -118,6 +118,12 @@ func Run(ctx context.Context, client *shardline.Client, c Config) (totals Totals
 	for _, name := range c.Loop.Spaces {
 		w.clients = append(w.clients, client.Space(name))
 	}
+	hasLoop := false
+	defer func() {
+		if !hasLoop && err != nil && !errors.Is(err, loop.ErrUnreachable) {
+			loop.ReportFailedStart(ctx, loop.NewSpace(connection, space), c.Loop, err)
+		}
+	}()
 	if w.path, err = exec.LookPath(c.Command[0]); err != nil {
 		return totals, err
 	}
@@ -157,6 +163,7 @@ func Run(ctx context.Context, client *shardline.Client, c Config) (totals Totals
 		c.Loop.Handle, c.Loop.Batches.Handle = w.runInChild, w.runBatchInChild
 	}
 	stopProgress := w.reportProgress()
+	hasLoop = true
 	// The loop has a space of its own, so that the worker's other requests do not wait for its finishes.
 	err = loop.Run(ctx, loop.NewSpace(connection, space), c.Loop)
 	w.dismissChildren()

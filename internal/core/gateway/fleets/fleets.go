@@ -180,8 +180,15 @@ func (g *Room) HearSlotReport(c *kernel.Client, r *wire.Request, answer func(bod
 		box.add(command.PostedAccount{Account: *l.Account})
 		box.addSpeed(id, l)
 		advice.IsBusy, advice.UsualMicros = box.isBusy, box.usual[id]
+		advice.MayHoldBack = g.mayHoldBack(r)
 	}
 	answer(wire.Append(nil, &advice))
+}
+
+// mayHoldBack reports whether a loop's pattern may match a bag that is paused or has a rate.
+func (g *Room) mayHoldBack(r *wire.Request) bool {
+	pattern, err := tuple.ParsePattern(r.Pattern)
+	return err == nil && (g.Cluster.View().MeetsPause(r.Space, pattern) || g.Cluster.View().MeetsRate(r.Space, pattern))
 }
 
 func (g *Room) periodOf(l *loop) time.Duration {
