@@ -221,6 +221,10 @@ type Work struct {
 	LeftMillis uint64 `json:"left_ms,omitempty"`
 	// Overdue counts the jobs that have been claimed for far longer than that.
 	Overdue uint64 `json:"overdue,omitempty"`
+	// Saving counts the claimed jobs that keep saving their progress.
+	Saving uint64 `json:"saving,omitempty"`
+	// Laters counts the times that jobs have said "later" since each leader began its term.
+	Laters uint64 `json:"laters,omitempty"`
 	// YoungestMillis is about the age of the newest claim, or 0 with AtLeast.
 	YoungestMillis uint64 `json:"youngest_ms,omitempty"`
 	// Paused and OverQuota say why no job can be claimed.
@@ -246,6 +250,8 @@ type OverdueJob struct {
 	Tuple     []byte `json:"tuple,omitempty"`
 	AgeMillis uint64 `json:"age_ms"`
 	Tries     uint32 `json:"tries"`
+	// SaveAgeMillis is the age of its last save, or 0 if it has none.
+	SaveAgeMillis uint64 `json:"save_age_ms,omitempty"`
 	// AllowsCopy is set if its worker has the switch for second copies, and HasCopy while another runs it too.
 	AllowsCopy bool   `json:"allows_second_copy,omitempty"`
 	HasCopy    bool   `json:"has_second_copy,omitempty"`

@@ -24,7 +24,7 @@ func TestWorkersLengthsAndOverdueJobsAreShown(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, client.Out(ctx, tuple{"job", 100}, shardline.WithPriority(7)))
 	p.showsText(".campaign .counts", "Done 40 Parked 0 Claimed 30 Waiting 31 Delayed 1")
-	p.shows(".campaign .work", `^Workers 1 Waiting at priority 7 1 Median job \d+ ms 95% within [\d.]+ m?s$`)
+	p.shows(".campaign .work", `^Workers with jobs 1 Waiting at priority 7 1 Median job \d+ ms 95% within [\d.]+ m?s$`)
 	p.shows(".overdue", fmt.Sprintf(`^30 jobs claimed for far longer than the rest .* \("job", 40\) default \S+ %d [\d.]+ s 1 `, os.Getpid()))
 
 	status, err := command(t, cluster, "status").Output()

@@ -58,13 +58,14 @@ func readTakenBack(m *members, r *wire.Request) {
 type laterJob struct {
 	admin.LaterJob
 	Tuple json.RawMessage `json:"tuple,omitempty"`
+	Text  string          `json:"text,omitempty"`
 }
 
 func (p printer) laterJobs(jobs []admin.LaterJob) (printed []laterJob) {
 	for _, job := range jobs {
 		row := laterJob{LaterJob: job}
 		if job.Tuple != nil {
-			row.Tuple = p(nil, job.Tuple)
+			row.Tuple, row.Text = p(nil, job.Tuple), notation.Text(job.Tuple)
 		}
 		printed = append(printed, row)
 	}

@@ -72,6 +72,13 @@ func ratesText(bags []bagReport) (sections []string) {
 func overdueText(bags []bagReport) (sections []string) {
 	var rows []string
 	var advice string
+	header := "SPACE\tOVERDUE JOB\tHOST\tPROCESS\tAGE\tTRIES"
+	anyProgress := slices.ContainsFunc(bags, func(bag bagReport) bool {
+		return slices.ContainsFunc(bag.Oldest, func(job overdueReport) bool { return job.SaveAgeMillis > 0 || job.HasCopy })
+	})
+	if anyProgress {
+		header += "\tAGE OF SAVE\tSECOND COPY"
+	}
 	for _, bag := range bags {
 		for _, job := range bag.Oldest {
 			if bag.Waiting == 0 && !job.AllowsCopy {
@@ -81,13 +88,17 @@ func overdueText(bags []bagReport) (sections []string) {
 			if job.Tuple != nil {
 				text = notation.Text(job.Tuple)
 			}
-			rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%d", bag.Space, tupleCell(text), workerCells(job.Host, int(job.Process)), lengthText(job.AgeMillis), job.Tries))
+			row := fmt.Sprintf("%s\t%s\t%s\t%s\t%d", bag.Space, tupleCell(text), workerCells(job.Host, int(job.Process)), lengthText(job.AgeMillis), job.Tries)
+			if anyProgress {
+				row += "\t" + lengthText(job.SaveAgeMillis) + "\t" + map[bool]string{true: "running", false: "-"}[job.HasCopy]
+			}
+			rows = append(rows, row)
 		}
 	}
 	if rows == nil {
 		return nil
 	}
-	return []string{table("SPACE\tOVERDUE JOB\tHOST\tPROCESS\tAGE\tTRIES", rows) +
+	return []string{table(header, rows) +
 		"\nThese have run far longer than the rest. 'shardline held' lists all claims, and can take them back." + advice}
 }
 

@@ -180,11 +180,16 @@ func (g *Room) completeBags(total *admin.Bags, work activities, asked admin.Bags
 				claim := found.describe(job.Holding, job.Client)
 				listed := admin.OverdueJob{Tuple: job.Tuple, AgeMillis: claim.AgeMillis, Tries: claim.Failures + 1, Host: claim.Host, Process: claim.Process}
 				listed.AllowsCopy, listed.HasCopy = claim.AllowsCopy, claim.HasCopy
+				if claim.HasSave {
+					listed.SaveAgeMillis = max(claim.SaveAgeMillis, 1)
+				}
 				*list = append(*list, listed)
 			}
 		}
-		if len(total.Missing) == 0 { // Sums over other shards say nothing of progress.
+		if len(total.Missing) == 0 {
 			g.outlooks = g.outlooks.estimate(total.Bags, work, g.Env.Now())
+		} else { // Sums over other shards say nothing of progress, and an outage says nothing of the pace.
+			g.outlooks = nil
 		}
 		done()
 	})

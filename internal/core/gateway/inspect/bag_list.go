@@ -104,7 +104,7 @@ func sumBags(reports map[uint32]*admin.Bags, shards uint32) admin.Bags {
 			bag.Waiting, bag.Claimed, bag.Done = bag.Waiting+sum.Waiting, bag.Claimed+sum.Claimed, bag.Done+sum.Done
 			bag.Parked, bag.Written = bag.Parked+sum.Parked, bag.Written+sum.Written
 			bag.Removed, bag.Dropped = bag.Removed+sum.Removed, bag.Dropped+sum.Dropped
-			bag.Discarded += sum.Discarded
+			bag.Discarded, bag.Saving, bag.Laters = bag.Discarded+sum.Discarded, bag.Saving+sum.Saving, bag.Laters+sum.Laters
 			bag.Failed, bag.Error = bag.Failed+sum.Failed, cmp.Or(sum.Error, bag.Error)
 			bag.Urgent, bag.Retries = addCounts(bag.Urgent, sum.Urgent), bag.Retries || sum.Retries
 			bag.Paused, bag.OverQuota = bag.Paused || sum.Paused, bag.OverQuota || sum.OverQuota

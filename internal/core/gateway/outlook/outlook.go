@@ -36,8 +36,9 @@ const (
 
 // sample is a bag's counts at one time.
 type sample struct {
-	at                            time.Duration
-	claimed, done, parked, failed uint64
+	at time.Duration
+	// fruitless counts the runs that have failed or said "later".
+	claimed, done, parked, fruitless uint64
 }
 
 // Track has the recent samples of one bag, oldest first. They are taken only while somebody looks.
@@ -45,7 +46,7 @@ type Track []sample
 
 // With returns the track with the bag's present counts.
 func (t Track) With(bag *admin.Bag, now time.Duration) Track {
-	present := sample{now, bag.Claimed - bag.Delayed, bag.Done, bag.Parked, bag.Failed}
+	present := sample{now, bag.Claimed - bag.Delayed, bag.Done, bag.Parked, bag.Failed + bag.Laters}
 	if len(t) == 0 {
 		return Track{present}
 	}
@@ -67,7 +68,7 @@ func (t Track) With(bag *admin.Bag, now time.Duration) Track {
 func (t Track) hasStopped(bag *admin.Bag) bool {
 	first, last := t[0], t[len(t)-1]
 	if last.claimed > 0 {
-		return bag.Workers == 0 || last.done == first.done && last.failed > first.failed
+		return bag.Workers == 0 || last.done == first.done && (last.fruitless > first.fruitless || len(bag.Later) > 0)
 	}
 	for _, earlier := range t {
 		if earlier.done < last.done && last.at-earlier.at < 2*desertedAfter {
@@ -129,6 +130,9 @@ func (t Track) estimate(bag *admin.Bag, work *command.Activity, stretch float64)
 	rate := t.perMilli(mean)
 	if rate == 0 {
 		return 0, false
+	}
+	if bag.Rate > 0 {
+		rate = min(rate, bag.Rate/1000)
 	}
 	// The work is shared evenly until the last jobs start, and then the longest of those decides.
 	fresh, firstFree := float64(bag.Waiting)-resumed, millis

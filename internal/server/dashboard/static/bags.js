@@ -3,8 +3,8 @@
 import { progressBar, rateChart, sparkline } from "./charts.js";
 import { badge, byId, errorText, figure, heading, html, limited, patternLink, quiet, show, table } from "./dom.js";
 import { NONE, count, counted, duration, errorSummary, percent, plainError, rate } from "./format.js";
-import { isAllOverdue, isDeserted, isFailing, isHung, isJobs, pace, recentRate, secondsLeft, series, shapeOf, stalledSeconds, unprovenSeconds } from "./history.js";
-import { overdueJobs, urgentJobs, workFigures } from "./work.js";
+import { isAllOverdue, isDeserted, isFailing, isHung, isJobs, isPutOff, isSaving, pace, recentRate, secondsLeft, series, shapeOf, stalledSeconds, unprovenSeconds } from "./history.js";
+import { laterJobs, overdueJobs, urgentJobs, workFigures } from "./work.js";
 
 const CAMPAIGNS = 3;
 const BAG_ROWS = 100;
@@ -30,6 +30,7 @@ export function showBags({ bags: allBags, blocked, loads, fleets = [], whole, sp
   const loading = new Set(loads.map((load) => nameOf(load.space, load.as)));
   const mistyped = new Set(blocked.filter(takesWrongTypes).map((row) => nameOf(row.space, row.pattern[0])));
   const awaited = new Set(blocked.filter((row) => !row.only_reads).map((row) => nameOf(row.space, row.pattern[0])));
+  const served = new Set([...fleets.filter((fleet) => fleet.workers > 0), ...blocked.filter(takesWrongTypes)].map((row) => row.space));
   const untouched = new Set(allBags.filter((bag) => bag.waiting > 0 && !isJobs(bag)).map(shapeOf));
   const running = Map.groupBy(allBags.filter(isRunning), (bag) => bag.space);
   const bags = allBags.filter((bag) => size(bag) + bag.removed > 0 || pace(bag) > 0).map((bag) => {
@@ -38,7 +39,8 @@ export function showBags({ bags: allBags, blocked, loads, fleets = [], whole, sp
     const mayBeFed = running.get(bag.space)?.some((other) => other.claimed > 0 || awaited.has(name));
     const isLoading = loading.has(name) || loading.has(nameOf(bag.space, ANY_NAME));
     const workersLeft = fleetsOf.get(shapeOf(bag))?.every((fleet) => fleet.workers === 0 && fleet.samples.at(-1).whole);
-    return { ...bag, whole, workersLeft, loading: isLoading, mistyped: mistyped.has(name) || untouched.has(shapeOf(bag)), mayBeFed };
+    const [isAwaited, spaceHasWorkers] = [awaited.has(name), served.has(bag.space)];
+    return { ...bag, whole, workersLeft, isAwaited, spaceHasWorkers, loading: isLoading, mistyped: mistyped.has(name) || untouched.has(shapeOf(bag)), mayBeFed };
   });
   bags.sort((a, b) => isRunning(b) - isRunning(a) || isJobs(b) - isJobs(a) || size(b) - size(a));
   const campaigns = bags.filter(isJobs).slice(0, CAMPAIGNS);
@@ -74,13 +76,18 @@ function state(bag) {
   if (heldBack(bag)) return heldBack(bag);
   if (hasNoWorker(bag)) return badge("warn", "no worker is left");
   if (isFailing(bag) && !isHung(bag)) return badge("bad", "tries are failing");
+  if (bag.later) return badge("warn", 'jobs keep saying "later"');
+  if (isPutOff(bag)) return badge("warn", 'jobs say "later", and none has finished lately');
   if (stalledSeconds(bag) > unprovenSeconds(bag)) return badge("warn", `nothing has finished for ${duration(stalledSeconds(bag))}`);
   if (isAllOverdue(bag)) return badge("warn", "every claimed job is overdue");
   if (unprovenSeconds(bag)) return badge("warn", `every claim is over ${duration(unprovenSeconds(bag))} old`);
-  if (bag.retries && bag.claimed === 0 && !(pace(bag) > 0)) return badge("warn", "jobs have failed, and nothing is claimed");
+  if (bag.rate && bag.claimed === 0 && bag.waiting > 0 && bag.isAwaited) return badge("", "held back by its rate");
+  const cameBack = bag.laters && !bag.failed ? 'jobs have said "later"' : "jobs have failed";
+  if (bag.retries && bag.claimed === 0 && !(pace(bag) > 0)) return badge("warn", `${cameBack}, and nothing is claimed`);
   if (bag.waiting + bag.claimed === 0) return badge("", "the rest is delayed");
   if (pace(bag) > 0 && !isDeserted(bag)) return badge("good", "running");
-  if (bag.claimed > 0 && bag.retries && !bag.median_ms) return badge("warn", "jobs have failed, with no finish seen yet");
+  if (bag.claimed > 0 && bag.retries && !bag.median_ms) return badge("warn", `${cameBack}, with no finish seen yet`);
+  if (isSaving(bag)) return badge("good", "running, and saving its progress");
   return bag.claimed > 0 ? badge("", "running, with no finish seen yet") : badge("warn", "nothing is claimed");
 }
 
@@ -117,7 +124,7 @@ function campaign(bag) {
       progressBar(states(bag)),
       html("dl", { class: "counts" }, states(bag).map(([kind, amount]) => figure(kind, kind === "parked" ? parkedLink(bag) : count(amount), kind))),
       workFigures(bag), failures(bag)),
-    rateChart(series(bag, 150)), overdueJobs(bag) ?? (isHung(bag) && quiet("`shardline held` shows who holds the claimed jobs.")));
+    rateChart(series(bag, 150)), overdueJobs(bag) ?? (isHung(bag) && quiet("`shardline held` shows who holds the claimed jobs.")), laterJobs(bag));
 }
 
 // What a campaign's card would show in full.
@@ -137,6 +144,10 @@ function bagTable(hasCampaigns, bags, whole, space) {
   const example = `There are no tuples. Write one with ${command(`out '("job", 1)'`)}, or a file of jobs with ${command("load jobs.csv --as job")}.`;
   const none = whole ? example : "Not known, since not every shard answers.";
   if (!bags.length) return [heading(title), quiet(none)];
+  const unclaimed = hasCampaigns ? [] : bags.filter((bag) => bag.waiting > 0 && !heldBack(bag));
+  const remedy = unclaimed.some((bag) => bag.spaceHasWorkers)
+    ? "The workers that are connected may have another pattern or tag."
+    : `Start a worker with ${command("work PATTERN", " -- ./dock.sh")}.`;
   const row = (bag) => [
     [patternLink(bag), standing(bag)], [count(bag.waiting), asides(bag)],
     ...[count(bag.claimed), count(bag.done), parkedLink(bag), count(cancelled(bag) + bag.dropped)].map((cell) => (isJobs(bag) ? cell : NONE)),
@@ -147,7 +158,7 @@ function bagTable(hasCampaigns, bags, whole, space) {
     heading(title, "Tuples of one name and the same types"),
     table(["Bag", "Waiting", "Claimed", "Done", "Parked", "Given up", "Rate", "Over time", "Time left"], bags.slice(0, BAG_ROWS).map(row)),
     limited(bags, BAG_ROWS),
-    !hasCampaigns && bags.some((bag) => bag.waiting > 0 && !heldBack(bag)) && quiet(`No job has been claimed yet. Start a worker with ${command("work PATTERN", " -- ./dock.sh")}.`),
+    unclaimed.length > 0 && quiet(`No job has been claimed yet. ${remedy}`),
   ];
 }
 

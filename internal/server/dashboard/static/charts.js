@@ -22,9 +22,14 @@ function trace(points, times, bottom, top) {
   return points.map((point) => place(point).map((n) => n.toFixed(2))).join(" ");
 }
 
+// A point is [time, value, spell], and nothing is known of the time between two spells.
+const spellsOf = (points) => [...Map.groupBy(points, ([, , spell]) => spell).values()];
+
 function curve(points, top) {
-  const line = trace(points, points, 0, top);
-  return [svg("polygon", { points: `0,100 ${line} 100,100` }), svg("polyline", { points: line })];
+  return spellsOf(points).map((spell) => [
+    svg("polygon", { points: trace([[spell[0][0], 0], ...spell, [spell.at(-1)[0], 0]], points, 0, top) }),
+    svg("polyline", { points: trace(spell, points, 0, top) }),
+  ]);
 }
 
 function frame(label, key, shapes, scale, seconds) {
@@ -59,7 +64,8 @@ export function lineChart(title, lines, { format = rate, fromZero = true } = {})
   const [times, values] = [lines[0][1], lines.flatMap(([, points]) => known(points).map(([, value]) => value))];
   if (!secondsOf(times) || !values.length) return html("div", { class: "chart empty" }, quiet(`${title}: not known yet`));
   const [bottom, top] = range(values, fromZero);
-  const shapes = lines.map(([, points], i) => svg("polyline", { class: `line${i}`, points: trace(known(points), times, bottom, top) }));
+  const shapes = lines.map(([, points], i) =>
+    spellsOf(known(points)).map((spell) => svg("polyline", { class: `line${i}`, points: trace(spell, times, bottom, top) })));
   const key = [title, lines.map(([name], i) => name && html("i", { class: `line${i}` }, name))];
   return frame(title, key, shapes, [top, (top + bottom) / 2, bottom].map((value) => format(value)), secondsOf(times));
 }

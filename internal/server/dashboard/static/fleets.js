@@ -51,7 +51,7 @@ function card(fleet) {
   const stride = Math.ceil(samples.length / MOST_SAMPLES);
   const shown = [...samples.keys()].filter((i) => (samples.length - 1 - i) % stride === 0)
     .map((i) => ({ ...samples[i], recent: before(samples, i, RECENT_SECONDS) }));
-  const line = (name, value) => [name, shown.map((sample) => [sample.time, value(sample)])];
+  const line = (name, value) => [name, shown.map((sample) => [sample.time, value(sample), sample.spell])];
   const all = before(samples, samples.length - 1, Infinity);
   return html("section", { class: "card fleet" },
     html("h2", {}, html("span", { class: "located" }, html("span", {}, "Workers on"), patternLink(fleet))),

@@ -11,6 +11,12 @@ export function rate(perSecond) {
   return (perSecond < 10 ? small : whole).format(perSecond < 0.001 ? 0 : perSecond);
 }
 
+// A bag's rate, in the first unit that makes it at least 1.
+export function startRate(perSecond) {
+  const [unit, seconds] = [["s", 1], ["min", 60]].find(([, seconds]) => perSecond * seconds >= 1) ?? ["h", 3600];
+  return `${Number((perSecond * seconds).toPrecision(4))}/${unit}`;
+}
+
 const UNITS = [["d", 86400], ["h", 3600], ["min", 60], ["s", 1]];
 
 // Gives the two largest units, such as "3 h 20 min".

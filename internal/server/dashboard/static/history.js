@@ -18,7 +18,7 @@ const LEAST_OVERDUE_SECONDS = 3;
 // Until a job of a new batch has finished, the nodes know only the lengths of the batch before.
 const NO_LENGTHS = { median_ms: 0, p95_ms: 0, left_ms: 0, overdue: 0, oldest: undefined, longest: undefined };
 
-export const isJobs = (bag) => bag.claimed + bag.done + bag.parked + bag.dropped > 0 || bag.failed > 0 || bag.retries === true;
+export const isJobs = (bag) => bag.claimed + bag.done + bag.parked + bag.dropped > 0 || bag.failed > 0 || bag.laters > 0 || bag.retries === true;
 export const keyOf = (bag) => `${bag.space} ${bag.text}`;
 export const shapeOf = ({ space, pattern }) => JSON.stringify([space, pattern[0], pattern.length]);
 const unfinished = (bag) => bag.waiting + bag.claimed + bag.delayed;
@@ -27,17 +27,25 @@ export class History {
   #tracks = new Map();
   #time;
   #missing;
+  // Numbers the spells between outages. No line is drawn from one to the next.
+  spell = 0;
+
+  // Says that a refresh has failed.
+  interrupt() {
+    this.#missing = undefined;
+  }
 
   // Returns the bags, each with its steps: what happened between two refreshes.
   // A bag that was seen to end and fill again has `earlier`, its counts before this batch.
   record(bags, missingShards, time) {
     // Sums over different shards say nothing about progress.
     const comparable = String(missingShards) === this.#missing;
+    if (!comparable) this.spell++;
     const tracks = new Map();
     for (const bag of bags) {
       const before = this.#tracks.get(keyOf(bag));
       const steps = before?.steps ?? [];
-      if (before && comparable) addStep(steps, before, bag, this.#time, time);
+      if (before && comparable) addStep(steps, before, bag, this.#time, time, this.spell);
       while (steps[0]?.end < time - KEPT_SECONDS) steps.shift();
       const earlier = earlierBatches(before, bag, comparable && !missingShards);
       tracks.set(keyOf(bag), { ...bag, ...(earlier?.done === bag.done && NO_LENGTHS), steps, earlier });
@@ -60,19 +68,23 @@ function earlierBatches(before, now, whole) {
   return ended && filled ? { ...before, steps: [], earlier: undefined } : before.earlier;
 }
 
-function addStep(steps, before, now, start, end) {
+function addStep(steps, before, now, start, end, spell) {
   if (now.done < before.done) {
     steps.length = 0; // the space was emptied
     return;
   }
-  // A new leader counts writes and failures from 0.
-  const growth = (counter) => (now[counter] < before[counter] ? null : now[counter] - before[counter]);
+  // A new leader counts writes, failures and laters from 0.
+  const growth = (counter) => {
+    const change = (now[counter] ?? 0) - (before[counter] ?? 0);
+    return change < 0 ? null : change;
+  };
   const done = now.done - before.done;
   const idle = done + before.claimed + now.claimed === 0;
-  steps.push({ start, end, done, idle, written: growth("written"), failed: growth("failed"), drained: unfinished(before) - unfinished(now) });
+  const drained = unfinished(before) - unfinished(now);
+  steps.push({ start, end, spell, done, idle, written: growth("written"), failed: growth("failed"), laters: growth("laters"), drained });
 }
 
-// The recent rate of "done", "written", "failed" or "drained", or null if it is not known yet.
+// The recent rate of "done", "written", "failed", "laters" or "drained", or null if it is not known yet.
 export function recentRate({ steps }, counter, leastEvents = 0, leastSeconds = RATE_SECONDS) {
   let [events, seconds] = [0, 0];
   for (const step of steps.toReversed()) {
@@ -101,10 +113,16 @@ export function pace(bag) {
 // Whether no job was claimed or finished between the last two refreshes.
 export const isDeserted = (bag) => isJobs(bag) && Boolean(bag.steps.at(-1)?.idle);
 
+// Whether most claimed jobs keep saving their progress, which shows that they are alive however long they take.
+export const isSaving = (bag) => 2 * (bag.saving ?? 0) > bag.claimed;
+
+// Whether jobs have lately said "later", and none has finished.
+export const isPutOff = (bag) => recentRate(bag, "laters") > 0 && !(recentRate(bag, "done") > 0);
+
 // How long jobs have been claimed without one finishing, or 0 if that is not unusually long.
 export function stalledSeconds(bag) {
   const steps = workingSteps(bag);
-  if (!bag.claimed || !steps.length) return 0;
+  if (!bag.claimed || !steps.length || isSaving(bag)) return 0;
   const finishes = steps.filter((step) => step.done > 0);
   const since = finishes.at(-1)?.end ?? steps[0].start;
   const usualGap = finishes.length ? (since - steps[0].start) / finishes.length : 0;
@@ -131,7 +149,7 @@ export function isFailing(bag) {
 }
 
 // Whether every claimed job is overdue, and none has finished lately. Unlike a stall, it shows on a page that was just opened.
-export const isAllOverdue = (bag) => bag.claimed > 0 && bag.overdue >= bag.claimed && !(recentRate(bag, "done") > 0);
+export const isAllOverdue = (bag) => bag.claimed > 0 && bag.overdue >= bag.claimed && !isSaving(bag) && !(recentRate(bag, "done") > 0);
 
 // The age of the newest claim, or 0 if that is no cause for concern. It stands in for isAllOverdue while the nodes know too few lengths.
 // If they have forgotten the lengths in a restart, these claims may have been overdue before it.
@@ -139,22 +157,22 @@ export function unprovenSeconds(bag) {
   const seconds = (bag.youngest_ms ?? 0) / 1000;
   const isForgotten = bag.done > 0 && !bag.p95_ms;
   const usual = isForgotten ? LEAST_OVERDUE_SECONDS : Math.max(STALL_SECONDS, (STALL_GAPS * (bag.p95_ms ?? 0)) / 1000);
-  return bag.longest && seconds >= usual && !(recentRate(bag, "done") > 0) ? seconds : 0;
+  return bag.longest && seconds >= usual && !isSaving(bag) && !(recentRate(bag, "done") > 0) ? seconds : 0;
 }
 
 const isStill = (bag) => stalledSeconds(bag) > 0 || isAllOverdue(bag) || unprovenSeconds(bag) > 0;
 
-// Whether claimed jobs neither finish nor fail.
-export const isHung = (bag) => isStill(bag) && !(recentRate(bag, "failed") > 0);
+// Whether claimed jobs neither finish, fail nor say "later".
+export const isHung = (bag) => isStill(bag) && !(recentRate(bag, "failed") > 0) && !isPutOff(bag);
 
 // Null if it is not known. The node estimates it for jobs, and other tuples go by the rate at which they are taken.
 export function secondsLeft(bag) {
-  if (isJobs(bag)) return bag.left_ms && !isStill(bag) ? bag.left_ms / 1000 : null;
+  if (isJobs(bag)) return bag.left_ms && !isStill(bag) && !isPutOff(bag) ? bag.left_ms / 1000 : null;
   const perSecond = recentRate(bag, "drained");
   return bag.waiting > 0 && perSecond > 0 ? bag.waiting / perSecond : null;
 }
 
-// The main counter's rate over time, as at most `most` points of [time, rate].
+// The main counter's rate over time, as at most `most` points of [time, rate, spell].
 export function series(bag, most) {
   const counter = mainCounter(bag);
   const steps = bag.steps.filter((step) => step[counter] !== null);
@@ -163,7 +181,7 @@ export function series(bag, most) {
   for (let end = steps.length; end > 0; end -= stride) {
     const group = steps.slice(Math.max(0, end - stride), end);
     const sum = (part) => group.reduce((total, step) => total + part(step), 0);
-    points.unshift([group.at(-1).end, sum((step) => step[counter]) / sum((step) => step.end - step.start)]);
+    points.unshift([group.at(-1).end, sum((step) => step[counter]) / sum((step) => step.end - step.start), group.at(-1).spell]);
   }
   return points;
 }

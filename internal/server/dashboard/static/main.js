@@ -15,7 +15,8 @@ const REFRESH_SECONDS = 2;
 const HIDDEN_REFRESH_SECONDS = 30;
 const TIMEOUT_SECONDS = 5;
 const LATE_SECONDS = 1.5;
-const NOTICES_OF_A_KIND = 3;
+const NOTICES_OF_A_KIND = 8;
+const OTHER_NODES = 3;
 const NO_TUPLES = { bags: [], blocked: [], loads: [], scores: [], whole: false };
 
 const main = document.querySelector("main");
@@ -56,6 +57,7 @@ async function refresh() {
     previewSpace(byId("try-space").value); // the tried space may have been dropped
   }
   if (bags.value) tuples = withHistory(bags);
+  else history.interrupt();
   tuples = { ...tuples, whole: Boolean(bags.value) && !bags.value.missing };
   byId("sign-out").hidden = !hasToken();
   main.classList.toggle("stale", !status.value);
@@ -74,8 +76,9 @@ function showLate() {
 
 function withHistory({ value, scores, time }) {
   const bags = history.record(value.bags.map(withDelayedApart), value.missing, time);
-  const fleets = followFleets(withLengths(value.fleets ?? [], bags), tuples.fleets, { time, whole: !value.fleets_at_least });
-  return { ...value, bags, fleets, scores: scores ? followScores(scores, tuples.scores, bags, time) : tuples.scores };
+  const now = { time, spell: history.spell };
+  const fleets = followFleets(withLengths(value.fleets ?? [], bags), tuples.fleets, { ...now, whole: !value.fleets_at_least });
+  return { ...value, bags, fleets, scores: scores ? followScores(scores, tuples.scores, bags, now) : tuples.scores };
 }
 
 // A node counts delayed tuples as claimed, but no worker has them.
@@ -89,7 +92,7 @@ async function getBags() {
 }
 
 function otherNodes() {
-  const others = nodes.filter((node) => node.up && node.addr !== location.host).slice(0, NOTICES_OF_A_KIND);
+  const others = nodes.filter((node) => node.up && node.addr !== location.host).slice(0, OTHER_NODES);
   const link = ({ addr }) => [" ", html("a", { href: `${location.protocol}//${addr}/${location.search}` }, addr)];
   return others.length > 0 && [" Other nodes serve it too:", others.map(link)];
 }
@@ -116,21 +119,26 @@ function listProblems(status, bags) {
   return found;
 }
 
+function warnings(texts) {
+  const more = texts.length - NOTICES_OF_A_KIND;
+  return [...texts.slice(0, NOTICES_OF_A_KIND), ...(more > 0 ? [`And ${more} more of that kind, which \`shardline status\` lists.`] : [])]
+    .map((text) => notice("warn", text));
+}
+
 function showTuples() {
   const blocked = tuples.blocked.filter(chosen);
-  const mismatches = blocked.filter(takesWrongTypes).slice(0, NOTICES_OF_A_KIND);
   const loads = tuples.loads.filter(chosen);
   showBags({ bags: tuples.bags.filter(chosen), blocked, loads, fleets: tuples.fleets, whole: tuples.whole, space: byId("space").value });
-  showBills(tuples.bills?.filter(chosen) ?? []);
+  showBills(tuples.bills?.filter(chosen) ?? [], tuples.bags);
   showFleets(tuples.fleets?.filter(chosen) ?? []);
   showScores(tuples.scores.filter((row) => row.isShown && chosen(row)), tuples.bags.filter(chosen));
   show(byId("notices"),
     absentSpace && notice("warn", `There is no space ${JSON.stringify(absentSpace)}, so this page shows all spaces.`),
     problems.map(([level, text, more]) => notice(level, text, more?.())),
-    fullSpaces.filter(chosen).slice(0, NOTICES_OF_A_KIND).map(({ advice }) => notice("warn", advice)),
-    (tuples.fleets ?? []).filter(chosen).flatMap(({ advice }) => advice ?? []).slice(0, NOTICES_OF_A_KIND).map((text) => notice("warn", text)),
-    loads.slice(0, NOTICES_OF_A_KIND).map((load) => notice("warn", `In ${load.space}: ${load.advice}`)),
-    mismatches.map((row) => notice("warn", `Workers are waiting on the wrong types. ${row.advice}`)));
+    warnings(fullSpaces.filter(chosen).map(({ advice }) => advice)),
+    warnings((tuples.fleets ?? []).filter(chosen).flatMap(({ advice }) => advice ?? [])),
+    warnings(loads.map((load) => `In ${load.space}: ${load.advice}`)),
+    warnings(blocked.filter(takesWrongTypes).map((row) => `Workers are waiting on the wrong types. ${row.advice}`)));
 }
 
 // Polling rests until there is a token, and what the last one saw is forgotten.

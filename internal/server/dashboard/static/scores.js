@@ -16,7 +16,9 @@ const exact = (n) => (Number.isSafeInteger(n) ? count(n) : Number.isInteger(n) ?
 
 // Only a cap says which field ranks a bag's tuples, so of the others every number is shown.
 const fieldsOf = ({ pattern, cap }) => (cap ? [cap.field] : [...pattern.keys()].filter((i) => i > 0 && ["int", "float"].includes(pattern[i].any)));
-const hasScore = (bag) => !isJobs(bag) && fieldsOf(bag).length > 0 && (bag.cap ? bag.waiting > 0 : bag.waiting === 1) && !bag.text.startsWith('("shardline.');
+// Until a worker claims it, only its name tells a first job from a score.
+const isSingle = (bag) => bag.waiting === 1 && !/^\("jobs?",/i.test(bag.text);
+const hasScore = (bag) => !isJobs(bag) && fieldsOf(bag).length > 0 && (bag.cap ? bag.waiting > 0 : isSingle(bag)) && !bag.text.startsWith('("shardline.');
 
 async function read(bag) {
   const { space, text, pattern, cap, isUpdated } = bag;
@@ -36,9 +38,9 @@ export function readScores(bags, shown) {
 
 // Adds the scores that were just read to the earlier ones. One whose read has failed keeps its last numbers,
 // and one that was not read, as in another space, keeps its past for as long as its bag has a score.
-export function followScores(read, earlier, bags, time) {
+export function followScores(read, earlier, bags, now) {
   const [known, asked, present] = [earlier, read, bags.filter(hasScore)].map((rows) => new Map(rows.map((row) => [keyOf(row), row])));
-  const rows = withSamples(read.map((row) => ({ ...row, numbers: row.numbers ?? [], isRead: Boolean(row.numbers) })), earlier, { time });
+  const rows = withSamples(read.map((row) => ({ ...row, numbers: row.numbers ?? [], isRead: Boolean(row.numbers) })), earlier, now);
   const shown = rows.map((row) => ({ ...row, isShown: true, numbers: row.isRead ? row.numbers : (known.get(keyOf(row))?.numbers ?? []) }));
   return [...shown, ...earlier.filter((row) => !asked.has(keyOf(row)) && present.has(keyOf(row))).map((row) => ({ ...row, isShown: false }))];
 }
@@ -47,7 +49,7 @@ function plots(row) {
   const plot = (field) => html("div", {},
     html("h2", {}, patternLink(row), row.fields.length > 1 && html("small", {}, `Field ${field}`),
       !row.isRead && badge("warn", "not up to date"), row.numbers[field] !== undefined && exact(row.numbers[field])),
-    lineChart("Value", [["", row.samples.map(({ time, numbers }) => [time, numbers[field]])]], { format: rounded, fromZero: false }));
+    lineChart("Value", [["", row.samples.map(({ time, numbers, spell }) => [time, numbers[field], spell])]], { format: rounded, fromZero: false }));
   return [row.fields.slice(0, MOST_FIELDS).map(plot), limited(row.fields, MOST_FIELDS)];
 }
 

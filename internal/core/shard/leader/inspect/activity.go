@@ -26,14 +26,21 @@ func (l *Leader) inspectActivity(bags []admin.Bag) (report []command.Activity) {
 			bag := store.OnlyBag(row.Space, wire.Waiting, tuple.MustParsePattern(row.Pattern))
 			activity := command.Activity{Space: row.Space, Pattern: row.Pattern, Lengths: l.Machine.JobLengths(bag)}
 			activity.Resumable = l.Machine.WaitingRunTimes(bag)
-			l.inspectClaims(&activity, bag, inspectedClaims/max(claimed, 1))
+			row.Saving = l.inspectClaims(&activity, bag, inspectedClaims/max(claimed, 1))
 			report = append(report, activity)
 		}
 	}
 	return report
 }
 
-func (l *Leader) inspectClaims(activity *command.Activity, bag store.BagKey, most int) {
+// keepsSaving reports whether a job's last save is at most a few of its usual gaps old.
+func keepsSaving(saved *wire.Saved, now uint64) bool {
+	const gaps, leastMillis = 4, 10_000
+	return saved != nil && now-min(now, saved.Stamp) <= max(gaps*(saved.RanMillis/max(saved.Number, 1)), leastMillis)
+}
+
+// inspectClaims returns how many of them keep saving.
+func (l *Leader) inspectClaims(activity *command.Activity, bag store.BagKey, most int) (saving uint64) {
 	var previous *machine.Claim
 	var oldest, ofClients []*machine.Claim // The second has one claim for each client.
 	now, seen := l.Links.Clock.Now(), 0
@@ -50,7 +57,9 @@ func (l *Leader) inspectClaims(activity *command.Activity, bag store.BagKey, mos
 		default:
 			activity.Clients = append(activity.Clients, claim.Client())
 		}
-		previous = claim
+		if previous = claim; keepsSaving(claim.Saved(), now) {
+			saving++
+		}
 		activity.Ages.Add(command.BucketOf(claim.Age(now)), 1)
 		activity.Running.Add(command.BucketOf(claim.RunTime(now)), 1)
 		oldest = keepOldest(oldest, claim, now)
@@ -69,6 +78,7 @@ func (l *Leader) inspectClaims(activity *command.Activity, bag store.BagKey, mos
 		}
 		activity.Oldest = append(activity.Oldest, job)
 	}
+	return saving
 }
 
 // keepOldest adds a claim to the few oldest, if it is one of them.

@@ -206,6 +206,7 @@ func (l *Leader) report(x *inspection) {
 			r.Paused, r.OverQuota = l.needs.IsPaused(bag), l.needs.RefusesClaims(bag.Space())
 			l.failures[bag].describe(r, l.Now())
 			l.laters[bag].describe(r, l.Now())
+			r.Laters = l.laterCounts[bag]
 			report.Bags = append(report.Bags, *r)
 		}
 	}

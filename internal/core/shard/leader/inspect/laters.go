@@ -28,6 +28,12 @@ type later struct {
 
 // SaidLater is the machine's OnLater.
 func (l *Leader) SaidLater(bag store.BagKey, job []byte, times uint32, delayMillis uint64) {
+	if times > 0 && len(bag) <= reportedBytes {
+		if l.laterCounts[bag] == 0 && len(l.laterCounts) >= failingBags {
+			clear(l.laterCounts)
+		}
+		l.laterCounts[bag]++
+	}
 	listed, isKnown := l.laters[bag]
 	if !isKnown && times < oftenLater || len(bag) > reportedBytes {
 		return

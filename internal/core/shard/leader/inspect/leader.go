@@ -19,6 +19,7 @@ type Leader struct {
 	written        map[store.BagKey]uint64
 	failures       map[store.BagKey]failures
 	laters         map[store.BagKey]laters
+	laterCounts    map[store.BagKey]uint64
 }
 
 // Needs is what this feature asks of the rest of the leader.
@@ -32,7 +33,10 @@ type Needs struct {
 
 // New begins a term.
 func New(term *kernel.Term, needs Needs) Leader {
-	return Leader{Term: term, needs: needs, written: map[store.BagKey]uint64{}, failures: map[store.BagKey]failures{}, laters: map[store.BagKey]laters{}}
+	return Leader{
+		Term: term, needs: needs, written: map[store.BagKey]uint64{}, failures: map[store.BagKey]failures{},
+		laters: map[store.BagKey]laters{}, laterCounts: map[store.BagKey]uint64{},
+	}
 }
 
 // Handlers serve the commands of this feature.

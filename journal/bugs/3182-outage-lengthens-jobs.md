@@ -1,0 +1,8 @@
+# 3182. After a restart of all nodes, the time left was over three times too long
+
+- **Found by** the tester of the dashboard.
+- **How it showed.** Jobs of 10 s had a median of 37 s after an outage of 27 s, and a third of the outage was billed as idle.
+- **Cause.** The only lengths that a restarted node knew were of claims that had waited out the outage. A loop noted an outage only after the reading that had booked its first part.
+- **Fix.** A replica leaves out a claim if the gap in its log around its own start is over an eighth of that claim's length. A node forgets the pace when a shard is silent, and the page takes no step across a failed refresh. A loop notes the session's time in outages before each reading.
+- **Tests.** `TestARestartOfAllNodesIsNoJobsLengthAndNoIdleTime`.
+- **Limits.** A replica that has run through an outage, as in a partition, still times those claims. It has its earlier lengths beside them.
