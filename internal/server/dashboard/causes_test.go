@@ -75,6 +75,17 @@ func TestSlotsThatWaitForARateAreIdleUntilTheLastJobs(t *testing.T) {
 	p.showsText(".bill", "Waiting for the last jobs")
 }
 
+func TestARateThatNoSlotWaitsForIsNotBlamed(t *testing.T) {
+	p, client, cluster := start(t, 1, 4)
+	require.NoError(t, command(t, cluster, "bag", "set", `("job", ?int)`, "--rate", "1000/s").Run())
+	startWorker(t, cluster, hang)
+	p.showsText(".bill", "Idle slots")
+	writeJobs(t, client, "job", 5)
+	p.showsText(".campaign .counts", "Claimed 1 Waiting 4")
+	p.showsText(".bill", "Idle slots Keep the bag filled")
+	require.NotContains(t, statusText(t, cluster), "holds jobs back")
+}
+
 func TestSlotsThatWaitForAPauseAreIdle(t *testing.T) {
 	p, client, cluster := start(t, 1, 4)
 	writeJobs(t, client, "job", 200)

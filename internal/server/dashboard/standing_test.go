@@ -34,7 +34,7 @@ func TestThePageAndTheStatusHaveATimeLeftUntilTheLastWorkerDies(t *testing.T) {
 	statusHas(func(w admin.Work) bool { return w.Workers == 1 && w.LeftMillis > 3600_000 })
 	require.NoError(t, doomed.Process.Kill())
 	_ = doomed.Wait() // it was killed
-	p.shows(".campaign", `no worker is left .* Time left – .* Claimed [1-9].* Workers 0`)
+	p.shows(".campaign", `no worker is left .* Time left – .* Claimed [1-9].* Workers with jobs 0`)
 	statusHas(func(w admin.Work) bool { return w.Workers == 0 && w.LeftMillis == 0 })
 	require.NoError(t, command(t, cluster, "held", `("job", ?int)`, "--take-back").Run())
 	p.shows(".campaign", `no worker is left .* Claimed 0`)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/bill"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
 // spaceReport has no Bill if that is not known.
@@ -30,8 +31,8 @@ func (r *statusReport) addBills(bags *admin.Bags, areKept bool, spaces []admin.S
 }
 
 // billsText returns a section on the spaces that have had worker loops, if there are any.
-func billsText(spaces []spaceReport, bags []bagReport) (sections []string) {
-	spaces = slices.DeleteFunc(slices.Clone(spaces), func(s spaceReport) bool { return s.Bill == nil || s.Bill.PaidSeconds == 0 })
+func (r *statusReport) billsText() (sections []string) {
+	spaces := slices.DeleteFunc(slices.Clone(r.Spaces), func(s spaceReport) bool { return s.Bill == nil || s.Bill.PaidSeconds == 0 })
 	slices.SortStableFunc(spaces, func(a, b spaceReport) int { return cmp.Compare(b.Bill.PaidSeconds, a.Bill.PaidSeconds) })
 	var rows []string
 	var note, holds string
@@ -41,7 +42,7 @@ func billsText(spaces []spaceReport, bags []bagReport) (sections []string) {
 			paid += " or more"
 			note = "\nOnly worker loops of release 0.6 or later are billed. Others have finished jobs too, as over HTTP or with Python's jobs."
 		}
-		holds += heldBackText(s, bags)
+		holds += r.heldBackText(s)
 		inProgress := 100 * s.Bill.InProgressSeconds / s.Bill.PaidSeconds
 		rows = append(rows, fmt.Sprintf("%s\t%s\t%.1f%%\t%.1f%%\t%s", s.Name, paid, inProgress, s.Bill.LostPercent, causesText(s.Bill)))
 	}
@@ -52,16 +53,21 @@ func billsText(spaces []spaceReport, bags []bagReport) (sections []string) {
 }
 
 // heldBackText names the pause or the rate for which a space's idle slots are waiting, if there is one.
-func heldBackText(space spaceReport, bags []bagReport) string {
-	i := slices.IndexFunc(bags, func(bag bagReport) bool {
-		return bag.Space == space.Name && bag.Waiting > 0 && (bag.Paused || bag.Rate > 0)
+func (r *statusReport) heldBackText(space spaceReport) string {
+	isAwaited := func(bag *bagReport) bool {
+		return slices.ContainsFunc(r.Blocked, func(b blockedReport) bool {
+			return b.Space == bag.Space && tuple.MustParsePattern(b.Pattern).MayOverlap(tuple.MustParsePattern(bag.Pattern))
+		})
+	}
+	i := slices.IndexFunc(r.Bags, func(bag bagReport) bool {
+		return bag.Space == space.Name && bag.Waiting > 0 && (bag.Paused || bag.Rate > 0 && isAwaited(&bag))
 	})
 	if i < 0 {
 		return ""
 	}
 	cause := "a pause"
-	if !bags[i].Paused {
-		cause = "a rate of " + rateText(bags[i].Rate)
+	if !r.Bags[i].Paused {
+		cause = "a rate of " + rateText(r.Bags[i].Rate)
 	}
 	return fmt.Sprintf("\nIn the space %q, %s holds jobs back. The slots that wait for them count as idle.", space.Name, cause)
 }

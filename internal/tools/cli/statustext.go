@@ -23,7 +23,7 @@ func (r *statusReport) text(since *statusReport) string {
 		sections = append(sections, r.bagsText(bags, since))
 		sections = slices.Concat(sections, workText(bags), overdueText(bags), latersText(bags))
 	}
-	sections = slices.Concat(sections, tagsText(r.Tags, r.Bags), ratesText(r.Bags), billsText(r.Spaces, r.Bags), capsText(r.Bags))
+	sections = slices.Concat(sections, tagsText(r.Tags, r.Bags), ratesText(r.Bags), r.billsText(), capsText(r.Bags))
 	var paused []string
 	for _, p := range r.Paused {
 		row := fmt.Sprintf("%s\t%s", p.Space, tupleCell(p.Pattern))

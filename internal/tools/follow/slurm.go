@@ -192,10 +192,12 @@ func (s *Slurm) Withdraw(ctx context.Context, ids []string) error {
 // Explain implements Scheduler.
 func (s *Slurm) Explain(ctx context.Context, worker Worker) string {
 	id := worker.ID
-	if worker.State == Blocked {
+	switch worker.State {
+	case Blocked:
 		return fmt.Sprintf("The last was Slurm's job %s, which is withdrawn, since it cannot start: %s", id, cmp.Or(worker.Reason, "it is held"))
-	} else if worker.State == Forgotten {
+	case Forgotten:
 		return fmt.Sprintf("The last was Slurm's job %s, which ended with no job finished. Slurm has forgotten how, so see its log, or sacct", id)
+	default:
 	}
 	job, err := s.run(ctx, s.Env, "scontrol", "show", "job", id)
 	if err != nil {

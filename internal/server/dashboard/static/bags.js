@@ -24,7 +24,7 @@ const isRunning = (bag) => isJobs(bag) && bag.waiting + bag.claimed + bag.delaye
 // A read often waits for a tuple that has yet to be written, beside others of its name.
 export const takesWrongTypes = (row) => row.advice && !row.only_reads;
 
-// The counts are not `whole` if they are old, or if a shard did not answer.
+// The counts are not `whole` if they are old, or if a shard did not answer. Returns the bags, with what it has found out about them.
 export function showBags({ bags: allBags, blocked, loads, fleets = [], whole, space }) {
   const fleetsOf = Map.groupBy(fleets, shapeOf);
   const loading = new Set(loads.map((load) => nameOf(load.space, load.as)));
@@ -50,6 +50,7 @@ export function showBags({ bags: allBags, blocked, loads, fleets = [], whole, sp
   byId("bags").hidden = campaigns.length > 0 && others.length === 0;
   show(byId("hot"), hotTable(bags));
   show(byId("blocked"), blockedTable(blocked));
+  return bags;
 }
 
 // The parts of a campaign, each as [kind, amount]. The rare ones appear only when there are some.

@@ -25,7 +25,7 @@ const slotTime = (seconds) => (seconds < 3600 ? `${rate(seconds)} slot-seconds` 
 
 // Names the pause or the rate for which a space's idle slots are waiting, if there is one.
 function heldBack(space, bags) {
-  const bag = bags.find((bag) => bag.space === space && bag.waiting > 0 && (bag.paused || bag.rate));
+  const bag = bags.find((bag) => bag.space === space && bag.waiting > 0 && (bag.paused || (bag.rate && bag.isAwaited)));
   return bag && `${bag.paused ? "A pause" : `A rate of ${startRate(bag.rate)}`} holds jobs back. Lift it, or run fewer workers.`;
 }
 

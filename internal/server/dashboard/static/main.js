@@ -128,8 +128,8 @@ function warnings(texts) {
 function showTuples() {
   const blocked = tuples.blocked.filter(chosen);
   const loads = tuples.loads.filter(chosen);
-  showBags({ bags: tuples.bags.filter(chosen), blocked, loads, fleets: tuples.fleets, whole: tuples.whole, space: byId("space").value });
-  showBills(tuples.bills?.filter(chosen) ?? [], tuples.bags);
+  const bags = showBags({ bags: tuples.bags.filter(chosen), blocked, loads, fleets: tuples.fleets, whole: tuples.whole, space: byId("space").value });
+  showBills(tuples.bills?.filter(chosen) ?? [], bags);
   showFleets(tuples.fleets?.filter(chosen) ?? []);
   showScores(tuples.scores.filter((row) => row.isShown && chosen(row)), tuples.bags.filter(chosen));
   show(byId("notices"),
