@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from shardline._jobs.evidence import Evidence, Failure
+from shardline._jobs.fatal import Fatal
 from shardline._jobs.health import Health, Verdict
 from shardline._requests.operations import Counts
 
@@ -53,6 +54,7 @@ class Campaign:
         ]
         self.tries = scenario.get("tries", 5)
         self.has_urgent = any(job.is_urgent for job in self.bag)
+        self.has_restarts = any("restarts_ms" in terms for terms in scenario["workers"])
         self.workers = [
             Worker(terms, Health(terms.get("slots", 1)))
             for terms in scenario["workers"]
@@ -92,6 +94,8 @@ class Campaign:
             is_whole = "same_lengths" in scenario or (slot.fails and "gives_up" in scenario)
             millis *= 1 if is_whole else self.random.uniform(0.5, 1)
             slot.fails |= 1000 * now + millis > scenario.get("crash_ms", math.inf)
+        elif "restarts_ms" not in worker.terms and self.has_restarts:
+            millis = 10  # a waiting worker is served before one that has yet to start again
         slot.free_at += millis / 1000
 
     def end(self, slot):
@@ -112,7 +116,17 @@ class Campaign:
     def fail(self, slot, job, failure):
         worker = slot.worker
         health, now, verdict = worker.health, slot.free_at, Verdict.CHARGE
-        if doubt := health.note_failure(failure):
+        doubt, streak_id = health.note_failure(failure), health.streak_id
+        if restart := worker.terms.get("restarts_ms"):
+            worker.health = Health(1)
+            slot.free_at += restart / 1000
+            counts = self.count(now)
+            oldest = max(now - each.started_at for each in self.slots if each.holding)
+            fatal = Fatal(job.mark[0], failure.seconds, sum(w.finished for w in self.workers))
+            streak_id = fatal.judge(counts, 1 + len(self.delayed), False, oldest)
+            if doubt and streak_id and not health.has_finished:
+                verdict = Verdict.PASS_OVER
+        elif doubt:
             counts = self.count(now)
             held, oldest = worker.held + len(self.delayed), 0
             if health.needs_oldest_run(counts, held, now):
@@ -120,7 +134,7 @@ class Campaign:
             verdict = health.judge(doubt, counts, held, False, now, oldest)
         job.due_at = now + (health.delay_seconds(job) if job.is_urgent else 0)
         if verdict is not Verdict.CHARGE:
-            if streak := health.evidence.note_passed_over(job, health.streak_id):
+            if streak := health.evidence.note_passed_over(job, streak_id):
                 job.mark = streak, now
             slot.free_at += health.pause_seconds(doubt, counts)
             worker.ending = "stopped" if verdict is Verdict.STOP else ""

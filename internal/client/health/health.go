@@ -75,6 +75,8 @@ type Verdict struct {
 	Broken bool
 	// Pause is how long the job's slot claims nothing.
 	Pause time.Duration
+	// KeepsBatch lets the slot run the rest of its batch before that pause. Only a job that has failed can become known.
+	KeepsBatch bool
 	// Delay is how long the job is set aside, so that jobs of lower priority get through.
 	Delay time.Duration
 	// Streak, unless it is 0, must go into the [Mark] of the job that is released.
@@ -241,7 +243,7 @@ func (r *Record) judge(f Failure, times int, c *Census) Verdict {
 	case repeated:
 		verdict.Pause = repeatPause
 	}
-	verdict.Streak = r.passedOver(f.Job, s.id)
+	verdict.Streak, verdict.KeepsBatch = r.passedOver(f.Job, s.id), c != nil && !c.OthersWait
 	return verdict
 }
 

@@ -38,6 +38,7 @@ type hiring struct {
 	StartsMillis    int  `json:"starts_ms"`
 	BreaksAfter     *int `json:"breaks_after"`
 	KilledAfterRuns int  `json:"killed_after_runs"`
+	RestartsMillis  int  `json:"restarts_ms"`
 }
 
 type job struct {
@@ -124,6 +125,9 @@ func (c *campaign) claim(w *slot) {
 		next = slices.IndexFunc(c.bag, func(j *job) bool { return j.dueAt <= now })
 	}
 	if next < 0 {
+		if w.RestartsMillis == 0 && slices.ContainsFunc(c.Workers, func(h hiring) bool { return h.RestartsMillis > 0 }) {
+			failLength = millis(10) // A waiting worker is served before one that has yet to start again.
+		}
 		w.freeAt += failLength
 		return
 	}
@@ -161,13 +165,7 @@ func (c *campaign) end(w *slot) {
 		Job: j.id, New: j.failures == 0, LastTry: j.failures == c.Tries-1, Urgent: j.urgent, Mark: j.mark,
 		Started: w.startedAt, Took: now - w.startedAt,
 	}
-	verdict := w.Failed(failure, func() *Census {
-		census := c.census(now, w.held)
-		if w.NeedsOldestRun(census) {
-			census.OldestRun = c.oldestRun(now)
-		}
-		return census
-	})
+	verdict := c.judge(w, failure)
 	w.stopped, w.freeAt, j.dueAt = w.Broken(), now+verdict.Pause, now+verdict.Delay
 	if verdict.Streak != 0 {
 		j.mark = Mark{verdict.Streak, now}
@@ -188,6 +186,25 @@ func (c *campaign) end(w *slot) {
 	} else {
 		c.bag = slices.Insert(c.bag, 0, j)
 	}
+}
+
+func (c *campaign) judge(w *slot, f Failure) Verdict {
+	now := w.freeAt
+	if w.RestartsMillis == 0 {
+		return w.Failed(f, func() *Census {
+			census := c.census(now, w.held)
+			if w.NeedsOldestRun(census) {
+				census.OldestRun = c.oldestRun(now)
+			}
+			return census
+		})
+	}
+	verdict, census := Verdict{CostsTry: true}, c.census(now, w.held)
+	if census.OldestRun = c.oldestRun(now); w.provenRuns == 0 {
+		verdict = Fatal{Streak: f.Mark.Streak, Held: f.Took, Finished: int64(c.finished)}.Judge(census)
+	}
+	w.Record, verdict.Pause = NewRecord(1), millis(w.RestartsMillis)
+	return verdict
 }
 
 func (c *campaign) census(now time.Duration, held int) *Census {

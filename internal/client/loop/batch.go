@@ -124,7 +124,7 @@ type batch struct {
 	unready []*claimed.Job
 }
 
-// run ends every job's claim. It hands the rest back as soon as the slot must pause or stop.
+// run ends every job's claim. It hands the rest back as soon as the slot must stop, or pause without them.
 func (b *batch) run(jobs []*claimed.Job) (verdict health.Verdict, err error) {
 	b.parts = firstParts(slices.DeleteFunc(slices.Clone(jobs), func(job *claimed.Job) bool {
 		refusal := job.Saved.RefusalOf(b.Lease.Tag)
@@ -156,7 +156,7 @@ func (b *batch) run(jobs []*claimed.Job) (verdict health.Verdict, err error) {
 		b.drain(ctx)
 		cancel()
 	}
-	for len(b.parts) > 0 && err == nil && verdict.Pause == 0 && !verdict.Broken {
+	for len(b.parts) > 0 && err == nil && (verdict.Pause == 0 || verdict.KeepsBatch) && !verdict.Broken {
 		err = b.prepareWithin(b.slot, max(b.timeToStart(jobs[0]), lateClaimWait), b.handBackAged)
 		if b.starting.Err() != nil {
 			return verdict, nil

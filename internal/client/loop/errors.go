@@ -11,6 +11,8 @@ import (
 // ErrWorkerBroken ends a loop whose machine fails every job. The library documents it under the same name.
 var ErrWorkerBroken = errors.New("this worker seems broken")
 
+var errGoexit = errors.New("a handler has ended its goroutine by runtime.Goexit")
+
 // reaction is what a loop does when one of its own requests fails. Python's loops do the same, since
 // both are held to testdata/vectors/loop_errors.json.
 type reaction uint8

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -87,6 +88,9 @@ func (l *loop) passOver(claim *claimed.Job, cause error, verdict health.Verdict)
 		_, err := claim.Call(l.ending, &wire.Request{Op: wire.OpRelease, Streak: verdict.Streak, DelayMillis: delayMillis(l.delay(verdict.Delay))})
 		return err
 	})
+	if errors.Is(cause, errTooOld) && claimIsGone(err) { // Its shard has counted a try.
+		l.health.Charged(health.Try{Job: HashJob(claim.Tuple), Failures: claim.Failures + 1})
+	}
 	return l.ended(claim, JobReleased, cause, err)
 }
 
@@ -130,7 +134,9 @@ func (l *loop) noteFailure(claim *claimed.Job, run jobRun, cause error) health.F
 }
 
 // census counts the campaign's jobs, or returns nil.
-func (l *loop) census() *health.Census {
+func (l *loop) census() *health.Census { return l.censusWith(l.health.NeedsOldestRun) }
+
+func (l *loop) censusWith(needsOldestRun func(*health.Census) bool) *health.Census {
 	ctx, cancel := context.WithTimeout(l.working, censusWait)
 	defer cancel()
 	l.drain(ctx)
@@ -141,7 +147,7 @@ func (l *loop) census() *health.Census {
 	}
 	c := &health.Census{Waiting: int64(counts.Count), Claimed: int64(counts.Claimed), Parked: int64(counts.Parked), At: time.Now()}
 	c.Own, c.Delayed = max(own, l.hold(0))+int64(counts.Delayed), int64(counts.Delayed)
-	if l.health.NeedsOldestRun(c) {
+	if needsOldestRun(c) {
 		if c.OldestRun, err = l.oldestRun(ctx); err != nil {
 			return nil
 		}

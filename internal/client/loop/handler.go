@@ -112,6 +112,8 @@ type handling struct {
 	// claims counts those that the run still has, and stop ends it.
 	claims atomic.Int32
 	stop   context.CancelCauseFunc
+	// aging stops the run at its maximum age, or is nil.
+	aging *time.Timer
 	// started is when the run began. progress is nil until the handler asks for it.
 	started  time.Duration
 	progress atomic.Pointer[progress.Run]

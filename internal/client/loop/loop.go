@@ -63,6 +63,8 @@ type loop struct {
 	patience time.Duration
 	// runLimit is the maximum age that the user has asked for, in a loop with batches.
 	runLimit time.Duration
+	// ageLimit is how long after its arrival a job's run is stopped, or 0; see lost.go.
+	ageLimit time.Duration
 	pool     batchPool
 	// portion is nil unless the loop shares its slots with those of other spaces.
 	portion *portion
@@ -183,6 +185,10 @@ func newLoop(space *Space, config Config, paid *meter.Pool) *loop {
 	if l.aheadLimit() > 0 && l.Lease.MaxAgeMillis > 0 { // the time in stock is not the job's
 		l.Lease.MaxAgeMillis += uint64(oldestStart.Milliseconds())
 	}
+	if l.Lease.MaxAgeMillis > 0 && l.Batches.Size == 0 && !l.Lease.Backstop && !l.Lease.Detached {
+		l.ageLimit = fromMillis(l.Lease.MaxAgeMillis)
+		l.Lease.MaxAgeMillis = delayMillis(min(l.ageLimit+ageMargin, limits.MaxLease))
+	}
 	if l.hasPipeline() {
 		l.ahead = newPipeline(l, l.aheadLimit())
 	}
@@ -235,6 +241,7 @@ func (l *loop) run(ctx context.Context) error {
 	}
 	defer windDown() // after a panic
 	defer l.stopWorking()
+	defer l.space.Session.AfterEnd(l.stopOn)() // Slots that are all busy would not learn of it.
 	if l.UntilDone {
 		others.Go(func() { l.stopClaiming(cmp.Or(l.awaitDone(l.claiming), errDone)) })
 	}
@@ -542,15 +549,22 @@ func (l *loop) finishInSlot(slot *Slot, e *ending) (*claimed.Job, health.Verdict
 // callHandler runs a job, or a batch of it and others.
 func (l *loop) callHandler(claim *claimed.Job, others []*claimed.Job, slot *Slot, started time.Duration, handle Handler) (results Results, err error) {
 	h := slot.beginRun(claim, others, started)
-	if h.claims.Load() == 0 && !slot.wasQueued && h.end() {
+	if h.claims.Load() == 0 && !slot.wasQueued {
+		h.end()
 		return nil, ErrNotStarted
 	}
 	l.running.Add(1)
 	l.meter.Book(&claim.Run, bill.Failures) // It may have run before under this claim.
 	l.meter.Begin(started, claim.IsSecondCopy)
 	l.enterCallback()
+	hasReturned := false
 	defer func() {
-		switch wasStopped := h.end(); {
+		switch wasStopped, isTooOld := h.end(); {
+		case isTooOld && !errors.Is(err, ErrNotStarted):
+			if err == nil && results != nil {
+				results.Release()
+			}
+			results, err = nil, h.excuseIfTroubled(errTooOld)
 		case wasStopped && err == nil && slot.defers && results != nil && claim.HasParted(): // A program may trap its signal, and exit with 0.
 			results.Release()
 			results, err = nil, errLost
@@ -567,15 +581,32 @@ func (l *loop) callHandler(claim *claimed.Job, others []*claimed.Job, slot *Slot
 			l.noteVacated()
 		}
 		l.leaveCallback()
-		if panicked := recover(); panicked != nil {
-			_ = l.endPanicked(claim, fmt.Errorf("panic: %v\n%.*s", panicked, stackBytes, debug.Stack())) // the lease covers a failure here
-			l.stopWorking()
-			ctx, cancel := context.WithTimeout(l.ending, lastCallWait)
-			defer cancel()
-			l.drain(ctx) // the panic may end the process
-			panic(panicked)
+		if !hasReturned {
+			l.unwind(claim, others, recover())
 		}
 	}()
 	results, err = handle(h, claim.Tuple)
+	hasReturned = true
 	return results, h.excuseIfTroubled(err)
+}
+
+// unwind ends the loop after a handler's panic, which then continues, or after its runtime.Goexit.
+func (l *loop) unwind(claim *claimed.Job, others []*claimed.Job, panicked any) {
+	cause := errGoexit
+	if panicked != nil {
+		cause = fmt.Errorf("panic: %v", panicked)
+	}
+	if len(others) > 0 {
+		l.ahead.handBack(others...)
+	}
+	_ = l.endPanicked(claim, fmt.Errorf("%w\n%.*s", cause, stackBytes, debug.Stack())) // the lease covers a failure here
+	if panicked == nil {
+		l.stopOn(cause)
+		return
+	}
+	l.stopWorking()
+	ctx, cancel := context.WithTimeout(l.ending, lastCallWait)
+	defer cancel()
+	l.drain(ctx) // the panic may end the process
+	panic(panicked)
 }

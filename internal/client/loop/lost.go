@@ -21,6 +21,19 @@ func (e lostError) Unwrap() error { return e.error }
 
 var errLost = lostError{errcode.New(errcode.ClaimLost, "the job's claim has run out or was taken back, so its run was stopped")}
 
+// A shard counts a try for a claim that reaches its maximum age, even if the job's machine hangs. So the loop stops such a run
+// itself and judges it as a failure, and the claim lasts ageMargin longer.
+const ageMargin = time.Second
+
+// errTooOld replaces all that the handler of such a run returns.
+var errTooOld error = tooOldError{}
+
+type tooOldError struct{}
+
+func (tooOldError) Error() string { return "the job took too long, and was stopped at its maximum age" }
+
+func (tooOldError) Unwrap() error { return context.DeadlineExceeded }
+
 func wasStoppedForLoss(err error) bool {
 	_, isLost := errors.AsType[lostError](err)
 	return isLost
@@ -40,8 +53,18 @@ func (s *Slot) beginRun(first *claimed.Job, others []*claimed.Job, started time.
 			job.Terms.Session.WatchClaim(job.ID, h)
 		}
 	}
+	if s.loop.ageLimit > 0 {
+		h.aging = time.AfterFunc(first.Arrived+s.loop.ageLimit-clock(), func() {
+			if h.claims.CompareAndSwap(1, tooOld) {
+				h.stop(errLost)
+			}
+		})
+	}
 	return h
 }
+
+// tooOld stands for the claims of a run that was stopped at its maximum age. The claim's end takes it lower.
+const tooOld = -1
 
 // ClaimEnded is for the session.
 func (h *handling) ClaimEnded() {
@@ -50,10 +73,14 @@ func (h *handling) ClaimEnded() {
 	}
 }
 
-// end follows the handler's return, and reports whether the run had lost its claims by then. Later ends stop nothing.
-func (h *handling) end() (wasLost bool) {
-	if wasLost = h.claims.Swap(math.MaxInt32) <= 0; wasLost {
+// end follows the handler's return, and reports whether the run was stopped by then, and whether for its age. Later ends stop nothing.
+func (h *handling) end() (wasStopped, isTooOld bool) {
+	if h.aging != nil {
+		h.aging.Stop()
+	}
+	claims := h.claims.Swap(math.MaxInt32)
+	if claims <= 0 {
 		h.slot.running = nil
 	}
-	return wasLost
+	return claims <= 0, claims <= tooOld
 }

@@ -22,14 +22,15 @@ import (
 //	met its caller's deadline or a signal     an interruption             back; its shard parks it if that keeps happening
 //	aborted its worker                        nothing                     back, and the worker ends
 //	met the cluster's trouble (trouble.go)    nothing                     back, and its slot rests
+//	panicked in a worker that has done no job nothing, or an interruption to the back, and the worker ends (health/fatal.go)
 //	failed in a process that may be broken    nothing                     to the front, for a new process
 //	failed with results that say so           a try                       to a worker that has not had it, however long that takes
 //	failed as a second copy                   what its shard decides      on with its first run
 //	failed in a slot or a worker in doubt     nothing                     to the back, and the worker slows down or ends
 //	failed otherwise                          a try, and at last parking  to the front after a delay, and preferably to another worker
 //
-// Package health decides who is in doubt, and how long a retry is left to others. Python's `jobs` gives the same verdicts
-// in the rows that it has, and both are held to testdata/scenarios/verdicts.json and testdata/vectors/loop_errors.json.
+// A run that reaches its maximum age has failed (lost.go). Package health decides who is in doubt, and how long a retry is left to others.
+// Python's `jobs` gives the same verdicts in the rows that it has, and both are held to testdata/scenarios/verdicts.json and testdata/vectors/loop_errors.json.
 
 // handlerFailed ends the claim of a run whose handler has returned cause.
 func (l *loop) handlerFailed(claim *claimed.Job, slot int, run jobRun, cause error) (verdict health.Verdict, err error) {
@@ -90,7 +91,7 @@ func (l *loop) chargeInSlot(claim *claimed.Job, slot int, run jobRun, cause erro
 			ErrWorkerBroken, slot, cause.Error()))
 	}
 	verdict = l.health.FailedInSlot(l.noteFailure(claim, run, cause), verdict)
-	return health.Verdict{Pause: verdict.Pause}, l.passOver(claim, cause, verdict)
+	return health.Verdict{Pause: verdict.Pause, KeepsBatch: !verdict.Broken}, l.passOver(claim, cause, verdict)
 }
 
 // charge ends the claim of a job that failed, at the cost that the worker's record calls for.
@@ -116,11 +117,16 @@ func (l *loop) countTry(claim *claimed.Job, run jobRun, cause error, delay time.
 	return l.failAfterGrace(claim, run, cause, l.delay(max(l.backOff(claim), delay)))
 }
 
-// endPanicked ends the claim of a job whose panic will end the loop, so that no streak can form. A worker that has done no
-// job may be a broken one that is started again and again. Its job goes to the back of the bag, and its shard counts how often.
+// endPanicked ends the claim of a job whose panic will end the loop. A worker that has done no job may be a broken one that is
+// started again and again. Its job goes to the back of the bag, and its shard counts how often, once no other worker may do it.
 func (l *loop) endPanicked(claim *claimed.Job, cause error) error {
 	if l.hasSucceeded.Load() {
 		return l.fail(claim, cause, 0)
+	}
+	fleet, census := l.survey(claim), l.censusWith(func(c *health.Census) bool { return c.Claimed > c.Own })
+	verdict := health.Fatal{Streak: claim.Streak, Held: clock() - claim.Arrived, Finished: fleet.Finished}.Judge(census)
+	if !verdict.CostsTry {
+		return l.passOver(claim, cause, verdict)
 	}
 	return l.interrupt(claim, cause)
 }

@@ -50,7 +50,7 @@ type Session struct {
 	id     uint64
 	// stop ends life, and so reconnection.
 	life context.Context
-	stop context.CancelFunc
+	stop context.CancelCauseFunc
 	// aside is held during a CallAside.
 	aside  sync.Mutex
 	dialer dial.Dialer
@@ -152,7 +152,7 @@ func Dial(ctx context.Context, config Config) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.life, s.stop = context.WithCancel(context.Background())
+	s.life, s.stop = context.WithCancelCause(context.Background())
 	go s.run(s.life, conn)
 	return s, nil
 }
@@ -294,7 +294,7 @@ func (s *Session) unlockAndAwaitIdle() bool {
 
 // shutDown ends the session for good, and returns an error if it leaves writes undecided.
 func (s *Session) shutDown(cause error) error {
-	s.stop()
+	s.stop(cause)
 	if s.config.gate != nil {
 		s.config.gate.Close()
 	}

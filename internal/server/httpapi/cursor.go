@@ -30,6 +30,8 @@ func readWatchCursor(m *members, r *wire.Request) {
 
 // readWalk lets a move, cancel or requeue that has a cursor go on from there. The first is the empty string.
 func readWalk(m *members, r *wire.Request) {
-	r.Walk = m.raw("cursor") != nil
+	if r.Walk = m.raw("cursor") != nil; !r.Walk && m.values["cursor"] != nil { // It could mean a start, an end, or one batch.
+		m.fail("cursor", errors.New(`null is the cursor after the last step; start with "cursor": ""`))
+	}
 	readCursor(m, r)
 }

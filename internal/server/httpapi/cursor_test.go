@@ -96,3 +96,10 @@ func TestAMoveAndACancelStayInTheSpaceOfTheirCursor(t *testing.T) {
 		a.expect("count", `{`+anyJob+`}`, `{"waiting":1,"claimed":0,"parked":0,"delayed":0}`)
 	}
 }
+
+func TestAWalkRefusesANullCursor(t *testing.T) {
+	a := startNode(t)
+	for operation, keys := range map[string]string{"requeue": "", "move": `,"priority":1`, "cancel": `,"id":"c"`} {
+		a.refused("POST", inDefault+operation, `{`+anyJob+keys+`,"cursor":null}`, http.StatusBadRequest, "invalid", "after the last step")
+	}
+}

@@ -96,7 +96,7 @@ class Health:
         self.streak[failure.job] += 1
         times = self.streak[failure.job]
         trusted = self._new_jobs < _TRUSTED_FAILURES
-        by_rule_1 = trusted and self._has_finished
+        by_rule_1 = trusted and self.has_finished
         by_rule_2 = trusted and failure.is_new and not failure.is_last_try
         is_known = self.evidence.note_failure(failure)
         self._uncounted += is_known
@@ -168,7 +168,7 @@ class Health:
     def needs_oldest_run(self, counts: Counts, held: int, now: float) -> bool:
         """Whether a verdict could depend on the greatest age of a connected worker's claim."""
         return (
-            not self._has_finished
+            not self.has_finished
             and counts.claimed > held
             and self._jobs_left(counts, held)[1] <= self._allowance
             and self._unfinished < math.inf
@@ -177,7 +177,7 @@ class Health:
 
     def _awaits_others(self, oldest_run: float) -> bool:
         """A run that is far longer than this worker's failures is not one of those."""
-        return not self._has_finished and oldest_run > max(_STALL_SECONDS, 2 * self._longest_run)
+        return not self.has_finished and oldest_run > max(_STALL_SECONDS, 2 * self._longest_run)
 
     def set_aside(self, job: Hashable) -> None:
         """Choose a delay within which the worker gets past the streak's other jobs.
@@ -236,17 +236,17 @@ class Health:
         self._unfinished = unfinished
 
     @property
-    def _has_finished(self) -> bool:
+    def has_finished(self) -> bool:
         return self._runs_at_last_finish > 0
 
     @property
     def _stall_seconds(self) -> float:
-        least = _STALL_SECONDS if self._has_finished else _FIRST_STALL_SECONDS
+        least = _STALL_SECONDS if self.has_finished else _FIRST_STALL_SECONDS
         return max(least, 2 * self._longest_run)
 
     @property
     def _allowance(self) -> int:
-        if not self._has_finished:
+        if not self.has_finished:
             return _FIRST_ALLOWANCE
         earned = self._runs_at_last_finish // _RUNS_PER_ALLOWED_JOB
         return _BASE_ALLOWANCE + earned + len(self.evidence.known)

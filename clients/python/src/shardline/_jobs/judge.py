@@ -9,11 +9,13 @@ from contextlib import suppress
 from .._requests.operations import Counts
 from .._transport import wire
 from .._transport.call import Steps
+from .._transport.wire import ClaimID
 from ..errors import ShardlineError, WorkerFailing
 from . import survey
 from .campaign import COUNT_SECONDS, Campaign
 from .claims import Claimed
 from .evidence import Failure
+from .fatal import Fatal
 from .health import Doubt, Health, Verdict
 
 _FIRST_BACK_OFF_MILLIS, _LONGEST_BACK_OFF_MILLIS = 200, 2000
@@ -28,6 +30,8 @@ class Judge:
         self._campaign = campaign
         self._tries = campaign.options.terms.get("tries", wire.DEFAULT_TRIES)
         self._last_reason = ""
+        # The streak with which `weigh_fatal` passes a job over, until that is done.
+        self._fatal_streaks: dict[ClaimID, int] = {}
 
     @property
     def has_streak(self) -> bool:
@@ -64,7 +68,7 @@ class Judge:
 
     def pass_over(self, job: Claimed, slot_streak: int = 0) -> int:
         """Return the streak with which to release a failed job."""
-        streak = slot_streak or self._health.streak_id
+        streak = slot_streak or self._fatal_streaks.pop(job.claim, self._health.streak_id)
         return self._health.evidence.note_passed_over(job.identity, streak)
 
     def weigh(self, doubt: Doubt, count_held: Callable[[], int]) -> Steps[tuple[Verdict, float]]:
@@ -90,6 +94,30 @@ class Judge:
         verdict = self._health.judge(doubt, counts, held, others_wait, now, oldest_run)
         self.must_stop |= verdict is Verdict.STOP
         return verdict, self._health.pause_seconds(doubt, counts)
+
+    def weigh_fatal(
+        self, job: Claimed, started_at: float, count_held: Callable[[], int]
+    ) -> Steps[Verdict]:
+        """Return what a failure costs that may end the worker before it can have a streak."""
+        if self._health.has_finished:
+            return Verdict.CHARGE
+        where = self._campaign.options.space, self._campaign.options.pattern, COUNT_SECONDS
+        counts = yield from self._campaign.count()
+        if counts is None:
+            return Verdict.PASS_OVER
+        held, others_wait, oldest_run = max(1, count_held()) + counts.delayed, False, 0.0
+        if counts.claimed > held:
+            try:
+                oldest_run = yield from survey.oldest_run(*where)
+            except ShardlineError:
+                return Verdict.PASS_OVER
+        elif counts.waiting == 0:
+            others_wait = yield from survey.has_waiters(*where)
+        finished = yield from survey.count_finished(*where)
+        fatal = Fatal(job.streak, time.monotonic() - started_at, finished)
+        if streak := fatal.judge(counts, held, others_wait, oldest_run):
+            self._fatal_streaks[job.claim] = streak
+        return Verdict.PASS_OVER if streak else Verdict.CHARGE
 
     def _excuse_removed(self, counts: Counts | None) -> Steps[None]:
         if counts is not None and self._health.needs_removals(counts):

@@ -223,15 +223,18 @@ class JobLoop:
     def judge(self, job: BaseJob, reason: str, may_end_loop: bool) -> Steps[Verdict]:
         """Decide what a failure costs.
 
-        A program that exits at its first failure never has a streak, so that one is always
-        charged. Otherwise a bad job would stop such workers for ever.
+        A program that exits at its first failure never has a streak, so that one has a rule of
+        its own. Otherwise a bad job would stop such workers for ever.
         """
         is_first = not self._judge.has_streak
         seconds = time.monotonic() - job._started_at
         failure = self._judge.describe(job._claimed, job._started_at, seconds, reason)
         doubt = self._judge.note_failure(failure)
-        if doubt is None or (is_first and may_end_loop):
+        if doubt is None:
             return Verdict.CHARGE
+        if is_first and may_end_loop:
+            claimed, started_at = job._claimed, job._started_at
+            return (yield from self._judge.weigh_fatal(claimed, started_at, self._count_held))
         verdict, pause = yield from self._judge.weigh(doubt, self._count_held)
         if verdict is not Verdict.CHARGE:
             self._pause = pause

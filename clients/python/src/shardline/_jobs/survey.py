@@ -30,6 +30,15 @@ def count_ended(space: str, pattern: bytes, timeout: float) -> Steps[int | None]
     return sum(bag.get("done", 0) + bag.get("parked", 0) for bag in bags)
 
 
+def count_finished(space: str, pattern: bytes, timeout: float) -> Steps[int]:
+    """Return how many jobs of the pattern's bags are known to be finished."""
+    try:
+        space_id, listing = yield from _list_bags(space, timeout)
+    except ShardlineError:
+        return 0
+    return sum(bag.get("done", 0) for bag in _bags_of(space_id, [pattern], listing))
+
+
 def has_waiters(space: str, pattern: bytes, timeout: float) -> Steps[bool]:
     """Return whether some request is known to be blocked on this very pattern."""
     try:

@@ -1,0 +1,36 @@
+package health
+
+import "time"
+
+// A failure that ends its worker, such as a panic, leaves no streak, and a supervisor starts a broken machine again and again.
+// So all such failures between two of the campaign's successes are one streak, which only the marks of its jobs remember.
+
+// Fatal is a failure that ends a worker which has finished no job.
+type Fatal struct {
+	// Streak is that of the job's [Mark].
+	Streak uint64
+	// Held is the age of the job's claim after the census.
+	Held time.Duration
+	// Finished is that of the [Fleet].
+	Finished int64
+}
+
+// Judge passes the job over while another worker may yet do it. The census needs its OldestRun, or is nil.
+func (f Fatal) Judge(c *Census) Verdict {
+	if c == nil {
+		return Verdict{}
+	}
+	streak := fatalStreak(c.Waiting+c.Claimed+c.Parked, f.Finished)
+	othersHold := c.Claimed > c.Own
+	isAlone, outlastsThis := !othersHold && !c.OthersWait, othersHold && c.OldestRun > 2*f.Held
+	if isAlone || f.Streak == streak && !outlastsThis {
+		return Verdict{CostsTry: true}
+	}
+	return Verdict{Streak: streak}
+}
+
+// fatalStreak names a state of the campaign, as Python's loops do. The name is above all those of newStreakID.
+func fatalStreak(unfinished, finished int64) uint64 {
+	const half = 1 << 30
+	return uint64(3<<61 + finished%half*half + unfinished%half)
+}

@@ -1,0 +1,18 @@
+# 3321. A worker that panics and is restarted parks good jobs
+
+The tester of the clients found 20 of 40 good jobs parked beside a healthy worker, when a supervisor kept starting one that panicked.
+
+**Cause.** From a job's fourth such panic, each cost a try, whatever other workers did. Python's `jobs` had the same mistake: a failure that ended the program always cost a try.
+
+**Fix.** Such a failure is free while another worker may yet do the job. No process lives to see a streak, so the job's mark names the campaign's counts, and an unchanged mark shows that nobody has finished a job since.
+
+| Option | Verdict |
+|---|---|
+| Never count it | A bad job that is left last would kill new workers for ever. |
+| Count it only while no other worker holds a job | A fleet that dies slowly of bad jobs always holds some. |
+| Count it only while few jobs are left | Workers of several slots meet many bad jobs before their first success, and those would never be parked. |
+| **Count it if the worker is alone, or nobody has finished a job since and no run is far longer** | Chosen. |
+
+A broken worker that is alone still parks jobs in the end, since nothing tells it from jobs that are all bad. So may many broken ones that stand ahead of an idle healthy worker for the last jobs. The first simulation of that parked 10 of 60 jobs, because its idle worker only looked for a job every 5 s. It now waits, as a real one does.
+
+**Test.** `TestARestartedWorkersPanicsParkNothingWhileAnotherWorks`, `test_restarts.py`, and the rows of `verdicts.json` with `restarts_ms`.
