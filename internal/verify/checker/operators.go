@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -61,6 +62,8 @@ func (c *Cluster) hasNewestVersion(n *Node) bool {
 // recoverWithout runs the command, after a few runs that are killed. The absent nodes then return, and are emptied.
 func (f *Fault) recoverWithout(absent []*Node, comeBack func()) {
 	args := []string{"recover", "--accept-loss", "--timeout", "3s", "--addr", without(f.all, absent...)[0].addr}
+	began, wasOld := f.recoveries.steps.Add(1), f.isOld.Load()
+	defer f.recoveries.steps.Add(1) // Until they are emptied, the absent nodes may answer for the old branch.
 	for range f.rng.IntN(3) {
 		f.cli(T(3000+f.rng.IntN(300))*time.Millisecond, args...) // It has just stopped waiting for the absent nodes.
 	}
@@ -78,6 +81,9 @@ func (f *Fault) recoverWithout(absent []*Node, comeBack func()) {
 	filter()
 	for _, n := range absent {
 		wipe(n.data())
+	}
+	if strings.Contains(out, "goes on in a new branch") && !wasOld {
+		f.recoveries.lastCertain.Store(began)
 	}
 	f.launch(absent...)
 }
