@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 	"strconv"
@@ -303,7 +304,7 @@ func (c *Cluster) parseChange(command string, body []byte) (*catalog.Change, *er
 		if size > 4*limits.SettingBytes {
 			return nil, errcode.New(errcode.TooLarge, "the given settings of %s take %d bytes, which is too many", command, size)
 		}
-		return change, change.Setting.Check()
+		return change, cmp.Or(change.Setting.Check(), c.checkBackupMark(fields.Setting))
 	default:
 		const longestAddr = 300
 		if len(fields.Addr) > longestAddr {

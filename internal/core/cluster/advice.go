@@ -40,6 +40,8 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 		replacedAt[member.Addr] = replacedAt[member.Addr] || member.State == catalog.Replaced
 	}
 	needsOldFolder := func(m surveyed) bool { return m.State != catalog.Replaced && replacedAt[m.Addr] }
+	waitsAt := waitingCopies(members)
+	isMissing := func(m surveyed) bool { return m.condition == nil && waitsAt[m.Member.ID] == "" }
 	catalogDown := groups[state.OwnGroup()].Leader == ""
 	if leaderless > 0 {
 		say("%d of %d shards have no leader, so their requests wait until a majority of their replicas is back.", leaderless, len(shards))
@@ -63,7 +65,8 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 		say("The restore needs a node that is missing. If that one's disk is gone for good, empty all the folders and restore again.")
 	} else if catalog.EndsGeneration(groups[state.OwnGroup()].Term) {
 		say("Release 0.3 began to accept a loss and did not finish, so spaces, tokens and members cannot change. Run `shardline recover`.")
-	} else if state.Unreplicated() == 0 && (leaderless > 0 || catalogDown) && slices.ContainsFunc(members, func(m surveyed) bool { return m.condition == nil || m.Damaged > 0 }) || catalogIsLost(state, members) {
+	} else if state.Unreplicated() == 0 && (leaderless > 0 || catalogDown) && slices.ContainsFunc(members, func(m surveyed) bool { return isMissing(m) || m.condition != nil && m.Damaged > 0 }) ||
+		catalogIsLost(state, members) && len(waitsAt) == 0 {
 		say("If what is missing is gone for good, `shardline recover` says which shards would lose writes if the cluster went on without it.")
 	}
 	if waiting := state.AwaitingCopies(); waiting > 0 {
@@ -72,6 +75,9 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 	for _, m := range members {
 		if m.condition != nil && m.Unsettled != "" {
 			say("The folder of %s was copied or moved, or cannot tell, so it takes no part yet, and cannot see the other nodes: %s.", m.Addr, m.Unsettled)
+		}
+		if addr := waitsAt[m.Member.ID]; addr != "" && m.condition == nil {
+			say("The folder of %s was copied or moved, and waits at %s. Start the other nodes; if its original is gone for good, run `shardline node vouch %[2]s`.", m.Addr, addr)
 		}
 	}
 	if i := slices.IndexFunc(members, func(m surveyed) bool { return m.condition != nil && m.Forked != "" }); i >= 0 {
@@ -82,7 +88,7 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 	if disputed >= 0 {
 		say("%s.", members[disputed].Dispute)
 	}
-	down := func(m surveyed) bool { return m.condition == nil && m.State < catalog.Removed }
+	down := func(m surveyed) bool { return isMissing(m) && m.State < catalog.Removed }
 	restart := "Start it again with `shardline serve --data DIR`"
 	if catalog.Base(state.Version) != 0 {
 		restart += ", or from an empty folder if a recovery went on without it"
@@ -149,6 +155,19 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 			"over all shards, run `shardline bag set PATTERN --wide`. A table that is looked up by one field needs a space with a key.", busiest.ID, 100*busiest.Load/total)
 	}
 	return advice
+}
+
+// waitingCopies returns the addresses at which copies of members wait, by ID.
+func waitingCopies(members []surveyed) map[uint64]string {
+	addrs := map[uint64]string{}
+	for _, m := range members {
+		if m.condition != nil {
+			for _, waiting := range m.Waiting {
+				addrs[waiting.Node] = waiting.Addr
+			}
+		}
+	}
+	return addrs
 }
 
 // lacksOnlyVoter reports whether some group has a single voter, which did not answer.

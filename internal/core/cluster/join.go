@@ -164,7 +164,7 @@ func (s *seeker) receive(fromAddr string, e envelope.Header, body []byte) {
 			switch state, err := catalog.Decode(m.State); {
 			case err != nil:
 			case state.Member(uint64(s.c.me.ID)) != nil:
-				s.enter(state, e.Branch, false)
+				s.enter(state, &folder.Branch{ID: e.Branch, Ancestors: m.Ancestors}, false)
 			case state.FormerMember(uint64(s.c.me.ID)) != nil:
 				s.c.condemn(folder.ErrForgotten) // the folder is from before this ID joined, and it has left since
 			}
@@ -274,17 +274,17 @@ func (s *seeker) found() {
 	voters := placement.Initial(members, s.c.config.Shards+1, s.c.config.Replicas)
 	state := catalog.New(max(s.c.env.Random(), 1), members, voters)
 	state.Begin(s.foundingVersion())
-	s.enter(state, state.Cluster, true)
+	s.enter(state, &folder.Branch{ID: state.Cluster}, true)
 }
 
 // enter saves a first catalog, and only then acts on it or shows it to anyone.
-func (s *seeker) enter(state *catalog.State, branchID uint64, founded bool) {
+func (s *seeker) enter(state *catalog.State, branch *folder.Branch, founded bool) {
 	c, me := s.c, s.c.me
 	me.Joined, me.Former, me.Newcomer = true, 0, state.Version > 1 && !me.GatewayOnly
 	me.Remember(state)
 	me.Marked = max(me.Marked, c.oldestVersion())
-	if branchID != me.BranchID() {
-		me.Branch = &folder.Branch{ID: branchID}
+	if branch.ID != me.BranchID() {
+		me.Branch = branch
 	}
 	s.saving = true
 	var err error

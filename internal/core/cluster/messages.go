@@ -113,6 +113,8 @@ type news struct {
 	Version uint64
 	State   []byte
 	Entries [][]byte
+	// Ancestors, which go with State, are those of the sender's branch, for a node that joins it.
+	Ancestors []uint64 `msg:",omitempty"`
 	// From the catalog's leader: the leaderships that it learned between two cursors.
 	Since, Cursor cursor
 	Leaders       []leadership
@@ -181,6 +183,8 @@ type condition struct {
 	Dispute string
 	// Unsettled says why a node that may be a copy is waiting, if it is.
 	Unsettled string
+	// Waiting are the copies of other members that ask the node where they belong.
+	Waiting []waitingCopy `msg:",omitempty"`
 	// Sickness is why the node is slow, if it is.
 	Sickness string
 	// HeldBack says what work waits at the node, and for what.
@@ -193,4 +197,10 @@ type condition struct {
 	CatalogVoters int
 	// Boot is as in heartbeat.
 	Boot uint64
+}
+
+// waitingCopy is an identity.WaitingCopy.
+type waitingCopy struct {
+	Node uint64
+	Addr string
 }

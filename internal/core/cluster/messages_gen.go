@@ -220,8 +220,8 @@ func (z *ask) Msgsize() (s int) {
 func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(21)
-	var zb0001Mask uint32 /* 21 bits */
+	zb0001Len := uint32(22)
+	var zb0001Mask uint32 /* 22 bits */
 	_ = zb0001Mask
 	if z.Unbridged == 0 {
 		zb0001Len--
@@ -230,6 +230,10 @@ func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Machine == "" {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.Waiting == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -292,6 +296,20 @@ func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Unsettled"
 		o = append(o, 0xa9, 0x55, 0x6e, 0x73, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
 		o = msgp.AppendString(o, z.Unsettled)
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "Waiting"
+			o = append(o, 0xa7, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Waiting)))
+			for za0002 := range z.Waiting {
+				// map header, size 2
+				// string "Node"
+				o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+				o = msgp.AppendUint64(o, z.Waiting[za0002].Node)
+				// string "Addr"
+				o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x72)
+				o = msgp.AppendString(o, z.Waiting[za0002].Addr)
+			}
+		}
 		// string "Sickness"
 		o = append(o, 0xa8, 0x53, 0x69, 0x63, 0x6b, 0x6e, 0x65, 0x73, 0x73)
 		o = msgp.AppendString(o, z.Sickness)
@@ -435,6 +453,54 @@ func (z *condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Unsettled")
 				return
 			}
+		case "Waiting":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Waiting")
+				return
+			}
+			if cap(z.Waiting) >= int(zb0003) {
+				z.Waiting = (z.Waiting)[:zb0003]
+			} else {
+				z.Waiting = make([]waitingCopy, zb0003)
+			}
+			for za0002 := range z.Waiting {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Waiting", za0002)
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Waiting", za0002)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Node":
+						z.Waiting[za0002].Node, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Waiting", za0002, "Node")
+							return
+						}
+					case "Addr":
+						z.Waiting[za0002].Addr, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Waiting", za0002, "Addr")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Waiting", za0002)
+							return
+						}
+					}
+				}
+			}
 		case "Sickness":
 			z.Sickness, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -489,7 +555,11 @@ func (z *condition) Msgsize() (s int) {
 	for za0001 := range z.LedGroups {
 		s += z.LedGroups[za0001].Msgsize()
 	}
-	s += 9 + msgp.IntSize + 10 + msgp.IntSize + 8 + msgp.StringPrefixSize + len(z.Machine) + 9 + msgp.StringPrefixSize + len(z.Stranger) + 7 + msgp.StringPrefixSize + len(z.Forked) + 8 + msgp.StringPrefixSize + len(z.Dispute) + 10 + msgp.StringPrefixSize + len(z.Unsettled) + 9 + msgp.StringPrefixSize + len(z.Sickness) + 9 + msgp.StringPrefixSize + len(z.HeldBack) + 9 + msgp.Uint32Size + 8 + msgp.Uint64Size + 14 + msgp.IntSize + 5 + msgp.Uint64Size
+	s += 9 + msgp.IntSize + 10 + msgp.IntSize + 8 + msgp.StringPrefixSize + len(z.Machine) + 9 + msgp.StringPrefixSize + len(z.Stranger) + 7 + msgp.StringPrefixSize + len(z.Forked) + 8 + msgp.StringPrefixSize + len(z.Dispute) + 10 + msgp.StringPrefixSize + len(z.Unsettled) + 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Waiting {
+		s += 1 + 5 + msgp.Uint64Size + 5 + msgp.StringPrefixSize + len(z.Waiting[za0002].Addr)
+	}
+	s += 9 + msgp.StringPrefixSize + len(z.Sickness) + 9 + msgp.StringPrefixSize + len(z.HeldBack) + 9 + msgp.Uint32Size + 8 + msgp.Uint64Size + 14 + msgp.IntSize + 5 + msgp.Uint64Size
 	return
 }
 
@@ -986,60 +1056,81 @@ func (z *ledGroup) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *news) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
-	// string "Version"
-	o = append(o, 0x8a, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, z.Version)
-	// string "State"
-	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
-	o = msgp.AppendBytes(o, z.State)
-	// string "Entries"
-	o = append(o, 0xa7, 0x45, 0x6e, 0x74, 0x72, 0x69, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
-	for za0001 := range z.Entries {
-		o = msgp.AppendBytes(o, z.Entries[za0001])
+	// check for omitted fields
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
+	_ = zb0001Mask
+	if z.Ancestors == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "Since"
-	o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Since.Term)
-	o = msgp.AppendUint64(o, z.Since.Serial)
-	// string "Cursor"
-	o = append(o, 0xa6, 0x43, 0x75, 0x72, 0x73, 0x6f, 0x72)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Cursor.Term)
-	o = msgp.AppendUint64(o, z.Cursor.Serial)
-	// string "Leaders"
-	o = append(o, 0xa7, 0x4c, 0x65, 0x61, 0x64, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Leaders)))
-	for za0002 := range z.Leaders {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint32(o, z.Leaders[za0002].Group)
-		o = msgp.AppendUint64(o, z.Leaders[za0002].Term)
-		o = msgp.AppendUint64(o, z.Leaders[za0002].Node)
-	}
-	// string "Mark"
-	o = append(o, 0xa4, 0x4d, 0x61, 0x72, 0x6b)
-	o = msgp.AppendUint32(o, z.Mark)
-	// string "Relocations"
-	o = append(o, 0xab, 0x52, 0x65, 0x6c, 0x6f, 0x63, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Relocations)))
-	for za0003 := range z.Relocations {
-		o, err = z.Relocations[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Relocations", za0003)
-			return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Version"
+		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, z.Version)
+		// string "State"
+		o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
+		o = msgp.AppendBytes(o, z.State)
+		// string "Entries"
+		o = append(o, 0xa7, 0x45, 0x6e, 0x74, 0x72, 0x69, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
+		for za0001 := range z.Entries {
+			o = msgp.AppendBytes(o, z.Entries[za0001])
 		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Ancestors"
+			o = append(o, 0xa9, 0x41, 0x6e, 0x63, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Ancestors)))
+			for za0002 := range z.Ancestors {
+				o = msgp.AppendUint64(o, z.Ancestors[za0002])
+			}
+		}
+		// string "Since"
+		o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Since.Term)
+		o = msgp.AppendUint64(o, z.Since.Serial)
+		// string "Cursor"
+		o = append(o, 0xa6, 0x43, 0x75, 0x72, 0x73, 0x6f, 0x72)
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Cursor.Term)
+		o = msgp.AppendUint64(o, z.Cursor.Serial)
+		// string "Leaders"
+		o = append(o, 0xa7, 0x4c, 0x65, 0x61, 0x64, 0x65, 0x72, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Leaders)))
+		for za0003 := range z.Leaders {
+			// array header, size 3
+			o = append(o, 0x93)
+			o = msgp.AppendUint32(o, z.Leaders[za0003].Group)
+			o = msgp.AppendUint64(o, z.Leaders[za0003].Term)
+			o = msgp.AppendUint64(o, z.Leaders[za0003].Node)
+		}
+		// string "Mark"
+		o = append(o, 0xa4, 0x4d, 0x61, 0x72, 0x6b)
+		o = msgp.AppendUint32(o, z.Mark)
+		// string "Relocations"
+		o = append(o, 0xab, 0x52, 0x65, 0x6c, 0x6f, 0x63, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Relocations)))
+		for za0004 := range z.Relocations {
+			o, err = z.Relocations[za0004].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Relocations", za0004)
+				return
+			}
+		}
+		// string "Silent"
+		o = append(o, 0xa6, 0x53, 0x69, 0x6c, 0x65, 0x6e, 0x74)
+		o = msgp.AppendBytes(o, z.Silent)
+		// string "Whole"
+		o = append(o, 0xa5, 0x57, 0x68, 0x6f, 0x6c, 0x65)
+		o = msgp.AppendBool(o, z.Whole)
 	}
-	// string "Silent"
-	o = append(o, 0xa6, 0x53, 0x69, 0x6c, 0x65, 0x6e, 0x74)
-	o = msgp.AppendBytes(o, z.Silent)
-	// string "Whole"
-	o = append(o, 0xa5, 0x57, 0x68, 0x6f, 0x6c, 0x65)
-	o = msgp.AppendBool(o, z.Whole)
 	return
 }
 
@@ -1092,15 +1183,34 @@ func (z *news) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Since":
+		case "Ancestors":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ancestors")
+				return
+			}
+			if cap(z.Ancestors) >= int(zb0003) {
+				z.Ancestors = (z.Ancestors)[:zb0003]
+			} else {
+				z.Ancestors = make([]uint64, zb0003)
+			}
+			for za0002 := range z.Ancestors {
+				z.Ancestors[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ancestors", za0002)
+					return
+				}
+			}
+		case "Since":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Since")
 				return
 			}
-			if zb0003 != 2 {
-				err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			if zb0004 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0004}
 				return
 			}
 			z.Since.Term, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1114,14 +1224,14 @@ func (z *news) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Cursor":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Cursor")
 				return
 			}
-			if zb0004 != 2 {
-				err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+			if zb0005 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0005}
 				return
 			}
 			z.Cursor.Term, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1135,41 +1245,41 @@ func (z *news) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Leaders":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Leaders")
 				return
 			}
-			if cap(z.Leaders) >= int(zb0005) {
-				z.Leaders = (z.Leaders)[:zb0005]
+			if cap(z.Leaders) >= int(zb0006) {
+				z.Leaders = (z.Leaders)[:zb0006]
 			} else {
-				z.Leaders = make([]leadership, zb0005)
+				z.Leaders = make([]leadership, zb0006)
 			}
-			for za0002 := range z.Leaders {
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0003 := range z.Leaders {
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Leaders", za0002)
+					err = msgp.WrapError(err, "Leaders", za0003)
 					return
 				}
-				if zb0006 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0006}
+				if zb0007 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0007}
 					return
 				}
-				z.Leaders[za0002].Group, bts, err = msgp.ReadUint32Bytes(bts)
+				z.Leaders[za0003].Group, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Leaders", za0002, "Group")
+					err = msgp.WrapError(err, "Leaders", za0003, "Group")
 					return
 				}
-				z.Leaders[za0002].Term, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Leaders[za0003].Term, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Leaders", za0002, "Term")
+					err = msgp.WrapError(err, "Leaders", za0003, "Term")
 					return
 				}
-				z.Leaders[za0002].Node, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Leaders[za0003].Node, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Leaders", za0002, "Node")
+					err = msgp.WrapError(err, "Leaders", za0003, "Node")
 					return
 				}
 			}
@@ -1180,21 +1290,21 @@ func (z *news) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Relocations":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Relocations")
 				return
 			}
-			if cap(z.Relocations) >= int(zb0007) {
-				z.Relocations = (z.Relocations)[:zb0007]
+			if cap(z.Relocations) >= int(zb0008) {
+				z.Relocations = (z.Relocations)[:zb0008]
 			} else {
-				z.Relocations = make([]relocation, zb0007)
+				z.Relocations = make([]relocation, zb0008)
 			}
-			for za0003 := range z.Relocations {
-				bts, err = z.Relocations[za0003].UnmarshalMsg(bts)
+			for za0004 := range z.Relocations {
+				bts, err = z.Relocations[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Relocations", za0003)
+					err = msgp.WrapError(err, "Relocations", za0004)
 					return
 				}
 			}
@@ -1228,9 +1338,9 @@ func (z *news) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += msgp.BytesPrefixSize + len(z.Entries[za0001])
 	}
-	s += 6 + 1 + msgp.Uint64Size + msgp.Uint64Size + 7 + 1 + msgp.Uint64Size + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Leaders) * (17 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size)) + 5 + msgp.Uint32Size + 12 + msgp.ArrayHeaderSize
-	for za0003 := range z.Relocations {
-		s += z.Relocations[za0003].Msgsize()
+	s += 10 + msgp.ArrayHeaderSize + (len(z.Ancestors) * (msgp.Uint64Size)) + 6 + 1 + msgp.Uint64Size + msgp.Uint64Size + 7 + 1 + msgp.Uint64Size + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Leaders) * (17 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size)) + 5 + msgp.Uint32Size + 12 + msgp.ArrayHeaderSize
+	for za0004 := range z.Relocations {
+		s += z.Relocations[za0004].Msgsize()
 	}
 	s += 7 + msgp.BytesPrefixSize + len(z.Silent) + 6 + msgp.BoolSize
 	return
@@ -1876,6 +1986,67 @@ func (z *survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z survey) Msgsize() (s int) {
 	s = 1 + 3 + msgp.Uint64Size + 8 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z waitingCopy) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Node"
+	o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = msgp.AppendUint64(o, z.Node)
+	// string "Addr"
+	o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x72)
+	o = msgp.AppendString(o, z.Addr)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *waitingCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Node":
+			z.Node, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+		case "Addr":
+			z.Addr, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Addr")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z waitingCopy) Msgsize() (s int) {
+	s = 1 + 5 + msgp.Uint64Size + 5 + msgp.StringPrefixSize + len(z.Addr)
 	return
 }
 

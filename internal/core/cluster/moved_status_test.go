@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/cluster"
+	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
@@ -63,4 +64,31 @@ func TestStatusTellsALostNodeFromTheOneThatHasItsAddress(t *testing.T) {
 			require.ElementsMatch(t, names, status.Shards[0].Replicas)
 		})
 	}
+}
+
+func TestStatusAndRecoverFindFoldersThatWaitAtNewAddresses(t *testing.T) {
+	r, originals := placed(t, 3)
+	r.kill(originals[1:]...)
+	moved := r.copies(false, originals[1:]...)
+	r.start(moved...)
+	r.Run(10 * time.Second)
+
+	advice := strings.Join(r.status(originals[0]).Advice, "\n")
+	for _, n := range moved {
+		require.Contains(t, advice, "`shardline node vouch "+n.Addr()+"`")
+	}
+	require.NotContains(t, advice, "Not answering")
+	require.NotContains(t, advice, "shardline recover")
+	command := r.recovery(originals[0])
+	command.AcceptLoss = false
+	listed, _ := command.Run()
+	require.Len(t, listed.Nodes, 3)
+	require.Empty(t, listed.Absent)
+
+	for _, n := range moved {
+		require.NoError(t, r.admin(n, admin.VouchNode, nil, nil))
+	}
+	r.Run(3 * time.Second)
+	require.EqualValues(t, 2, r.count(0))
+	require.Empty(t, r.status(originals[0]).Advice)
 }

@@ -123,7 +123,7 @@ func (c *Cluster) newsSince(version uint64) *news {
 	case version > 0 && behind <= len(c.copy.history):
 		m.Entries = c.copy.history[len(c.copy.history)-behind:]
 	default:
-		m.State = c.encodedState()
+		m.State, m.Ancestors = c.encodedState(), c.me.OwnBranch().Ancestors
 	}
 	return m
 }

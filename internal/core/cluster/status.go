@@ -104,6 +104,9 @@ func (c *Cluster) condition(id uint64) *condition {
 	}
 	m.Unsettled, m.Stranger = c.gate.Obstacle(), c.gate.Stranger()
 	m.Forked, m.Dispute, m.HeldBack = c.forked(), c.dispute(), c.describeHoldup()
+	for _, waiting := range c.gate.WaitingCopies() {
+		m.Waiting = append(m.Waiting, waitingCopy{uint64(waiting.Node), waiting.Addr})
+	}
 	if c.version() >= wire.Version6 {
 		m.Machine = c.config.Machine
 	}
@@ -224,7 +227,7 @@ func (c *Cluster) describe(conditions map[NodeID]*condition) *admin.Status {
 		}
 		status.Nodes = append(status.Nodes, node)
 	}
-	status.Shards, status.Advice = groups[:c.state.Shards], advise(c.state, members, groups)
+	status.Shards, status.Advice = groups[:c.state.Shards], append(advise(c.state, members, groups), c.backupAdvice(members)...)
 	if why := c.halted(); why != nil { // It hears nobody, so the other advice would mislead.
 		status.Advice = []string{c.me.Addr + " serves nothing and sees no other node, because " + why.Message + "."}
 	}

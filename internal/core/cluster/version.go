@@ -76,7 +76,8 @@ func (o *catalogLeadership) tickVersion() {
 	if max(c.version(), o.raising) >= c.supports() {
 		return
 	}
-	supported, marked := c.supports(), c.supports()
+	supported := min(c.supports(), c.backupsSupport())
+	marked := supported
 	for _, member := range c.state.Members {
 		id := NodeID(member.ID)
 		if !o.isUp(id) {
@@ -86,9 +87,11 @@ func (o *catalogLeadership) tickVersion() {
 		supported, marked = min(supported, o.members[id].supports), min(marked, o.members[id].marked)
 	}
 	o.agreed = supported
-	// A node that is about to join has not been asked.
-	joins := func(p pendingChange) bool { return p.change.Kind == catalog.Join }
-	if marked <= max(c.version(), o.raising) || slices.ContainsFunc(o.queued, joins) || slices.ContainsFunc(o.proposed, joins) {
+	// A node that is about to join has not been asked, and a setting may begin an older program's backups.
+	mayObject := func(p pendingChange) bool {
+		return p.change.Kind == catalog.Join || p.change.Kind == catalog.PutSetting
+	}
+	if marked <= max(c.version(), o.raising) || slices.ContainsFunc(o.queued, mayObject) || slices.ContainsFunc(o.proposed, mayObject) {
 		return
 	}
 	o.raise(marked)

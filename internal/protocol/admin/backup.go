@@ -35,6 +35,8 @@ type BackupMark struct {
 	// So all that happened before Begun was read is safe once Stored has passed that.
 	Begun  uint64 `json:"begun,omitempty"`
 	Stored uint64 `json:"stored,omitempty"`
+	// Supports is the BackupReader's of the program that takes them. Release 0.6 leaves it out.
+	Supports uint32 `json:"supports,omitempty"`
 }
 
 // IsContinuous reports whether drains must wait for backups.

@@ -106,7 +106,8 @@ func TestABadBackupIsRefused(t *testing.T) {
 		change func([]byte) []byte // nil removes the file
 		cause  string
 	}{
-		"newer format":           {"backup.json", replace(`"format":7`, `"format":99`), "format 99"},
+		"newer format":           {"backup.json", replace(`"format":6`, `"format":99`), "format 99"},
+		"newer manifest":         {"instant.json", replace(`"format":7`, `"format":99`), "format 99"},
 		"missing manifest":       {"instant.json", nil, "instant.json"},
 		"truncated manifest":     {"instant.json", halve, "instant.json fails its checksum"},
 		"edited manifest":        {"instant.json", replace(`"job":1`, `"job":2`), "instant.json fails its checksum"},

@@ -29,14 +29,14 @@ func (t *Taker) Repeat(ctx context.Context, dir string, every time.Duration, sto
 	for hasWorked := false; ; {
 		next := time.Now().Add(every)
 		m, err := t.Take(ctx, dir)
-		switch _, isFinal := errors.AsType[refusal](err); {
+		switch {
 		case err == nil:
 			hasWorked = true
 			stored(m)
 		case ctx.Err() != nil:
-		case isFinal && hasWorked:
+		case isFinal(err) && hasWorked:
 			return Abandoned{fmt.Errorf("no backup was made: %w", err)}
-		case isFinal || !hasWorked && !passing(err):
+		case isFinal(err) || !hasWorked && !passing(err):
 			return t.withdraw(ctx, fmt.Errorf("no backup was made: %w", err))
 		default:
 			t.warn(fmt.Errorf("no backup was made, and another will be tried: %w", err))
@@ -48,6 +48,12 @@ func (t *Taker) Repeat(ctx context.Context, dir string, every time.Duration, sto
 	}
 }
 
+// isFinal reports whether only a person can mend err, so that the command must end for them to learn of it.
+func isFinal(err error) bool {
+	_, isRefusal := errors.AsType[refusal](err)
+	return isRefusal || errcode.Is(err, errcode.Version) || errcode.Is(err, errcode.Unauthorized) || errcode.Is(err, errcode.Forbidden)
+}
+
 // Abandoned is the error of continuous backups that have ended while the cluster's drains wait for them.
 type Abandoned struct{ error }
 
@@ -55,6 +61,9 @@ func (a Abandoned) Unwrap() error { return a.error }
 
 // withdraw takes back the mark of a command that has stored nothing, unless another has gone on from it.
 func (t *Taker) withdraw(ctx context.Context, cause error) error {
+	if t.ownMark == nil && t.begun > 0 { // It has gone on from an earlier command's mark, which stays.
+		return Abandoned{cause}
+	}
 	if t.ownMark == nil {
 		return cause
 	}
@@ -70,7 +79,9 @@ func (t *Taker) withdraw(ctx context.Context, cause error) error {
 	return cause
 }
 
-func endContinuous(mark *admin.BackupMark) { mark.Folder, mark.Every, mark.Since = "", 0, time.Time{} }
+func endContinuous(mark *admin.BackupMark) {
+	mark.Folder, mark.Every, mark.Since, mark.Supports = "", 0, time.Time{}, 0
+}
 
 // Stop tells the cluster that its backups are no longer continuous.
 func (t *Taker) Stop(ctx context.Context) error {
@@ -99,12 +110,14 @@ func (t *Taker) markBegun(ctx context.Context, h *history) (number uint64, err e
 			}
 			mark.Folder, mark.Since = folder, time.Now().UTC()
 		}
-		mark.Begun++
+		// A recovery may have taken the mark back, and drains wait for a number above the one that they have read.
+		mark.Begun, mark.Supports = max(mark.Begun, t.begun)+1, wire.LatestVersion
 		if mark.Every, number = t.every, mark.Begun; isFirst || t.ownMark != nil {
 			t.ownMark = new(*mark)
 		}
 		return nil
 	})
+	t.begun = max(t.begun, number)
 	return number, err
 }
 
@@ -129,7 +142,8 @@ func (t *Taker) markStored(ctx context.Context, number uint64, m *Manifest) erro
 		return nil
 	}
 	return t.changeMark(ctx, func(mark *admin.BackupMark) error {
-		if number > mark.Stored || !mark.IsContinuous() {
+		// If a recovery has taken this number back, drains would take the backup for one that began after their takes.
+		if number <= mark.Begun && (number > mark.Stored || !mark.IsContinuous()) {
 			mark.Taken, mark.Stored = m.Taken, max(mark.Stored, number)
 		}
 		return nil

@@ -21,8 +21,13 @@ import (
 	"github.com/shardline/shardline/internal/tools/storage"
 )
 
-// FormatVersion is the format of the backups that this program writes, and the latest that it reads.
-const FormatVersion = wire.LatestVersion
+const (
+	// FormatVersion is the latest format that this program reads.
+	FormatVersion = wire.LatestVersion
+	// historyFormat is the first with several instants. Each file gets the lowest format from there on that describes it,
+	// so an earlier release can still restore the instants that it could have taken.
+	historyFormat = wire.Version6
+)
 
 const (
 	// indexName lists a folder's instants. Before 0.6, a folder had just one, and this was its manifest.
@@ -101,8 +106,8 @@ type sealed struct {
 	Manifest json.RawMessage `json:"manifest"`
 }
 
-func seal(content any) *sealed {
-	s := &sealed{Format: FormatVersion}
+func seal(format int, content any) *sealed {
+	s := &sealed{Format: format}
 	s.Manifest, _ = json.Marshal(content) // It is plain data.
 	s.SHA256 = s.sum()
 	return s
@@ -133,7 +138,7 @@ func errChecksum(path string) error { return fmt.Errorf("%w: %s fails its checks
 
 func writeManifest(ctx context.Context, dir, instant string, m *Manifest) error {
 	return storage.Replace(ctx, storage.Join(dir, instant, manifestName), permissions, func(w io.Writer) error {
-		return json.NewEncoder(w).Encode(seal(m))
+		return json.NewEncoder(w).Encode(seal(max(int(m.Catalog.ClusterVersion), historyFormat), m))
 	})
 }
 

@@ -80,7 +80,7 @@ func (h *history) read(ctx context.Context) error {
 	if err != nil && !isDamaged {
 		return err
 	}
-	h.record, record.Format, h.isRebuilt = record, FormatVersion, isDamaged || content == nil
+	h.record, h.isRebuilt = record, isDamaged || content == nil
 	entries, err := storage.ReadDir(ctx, h.dir)
 	if h.folders = instantFolders(entries); err == nil && h.isRebuilt {
 		h.index, err = rebuildIndex(ctx, h.dir, h.folders)
@@ -156,7 +156,8 @@ func (h *history) checkBranch(now, before admin.Lineage) error {
 
 // writeIndex may have taken effect after an error too.
 func (h *history) writeIndex(ctx context.Context) error {
-	err := h.record.Write(ctx, seal(h.index))
+	h.record.Format = h.format()
+	err := h.record.Write(ctx, seal(h.record.Format, h.index))
 	if errors.Is(err, storage.ErrOvertaken) {
 		return overtaken{fmt.Errorf("another backup has added an instant to %s meanwhile, or is about to", h.dir)}
 	}

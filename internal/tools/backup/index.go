@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/tools/storage"
 )
 
@@ -36,6 +37,14 @@ type index struct {
 	Branch string `json:"branch,omitempty"`
 	// Instants has the oldest first.
 	Instants []Instant `json:"instants"`
+}
+
+// format keeps release 0.6 from pruning the files of an instant that is apart.
+func (x *index) format() int {
+	if slices.ContainsFunc(x.Instants, func(i Instant) bool { return i.Apart }) {
+		return wire.Version7
+	}
+	return historyFormat
 }
 
 // List returns a folder's instants, oldest first. There is at least one.

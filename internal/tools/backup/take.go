@@ -62,6 +62,8 @@ type Taker struct {
 	checks checks
 	// lineage is that of the last instant that it has stored.
 	lineage admin.Lineage
+	// begun is the highest number that it has given a continuous backup.
+	begun uint64
 	// ownMark is the cluster's mark as it was last written, if this Taker has made the backups continuous.
 	ownMark *admin.BackupMark
 }

@@ -87,6 +87,7 @@ func (d *drain) isCovered(ctx context.Context) (bool, error) {
 	if err := d.askBackups(ctx); err != nil {
 		return false, err
 	}
+	d.hold.after = min(d.hold.after, d.backups.Begun) // A recovery may have taken the numbers back.
 	if !d.backups.IsContinuous() || d.backups.Stored > d.hold.after {
 		return true, nil
 	}

@@ -86,6 +86,9 @@ func (g *Gate) onInquiry(addr string, e envelope.Header, m *inquiry) {
 		}
 	default:
 		answer.Holds, answer.OriginalRuns = g.node.Catalog().Holding(uint64(g.me.ID)) > 0, g.runsElsewhere(e.From, addr, m.Nonce)
+		if m.Nonce != 0 && !answer.OriginalRuns && e.From != g.me.ID {
+			g.noteWaitingCopy(e.From, addr)
+		}
 		if m.Version < g.node.Catalog().Version {
 			answer.State = g.node.EncodedCatalog()
 		}

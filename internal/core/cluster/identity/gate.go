@@ -61,6 +61,7 @@ type Gate struct {
 	settler   *settler
 	strangers strangers
 	leftOut   leftOut
+	waiting   map[NodeID]waitingCopy
 	// following is set once the identity on disk is ahead of me, and the node is about to restart with it.
 	following bool
 }
@@ -68,7 +69,7 @@ type Gate struct {
 // NewGate returns the gate of a node that starts with this identity and catalog.
 // It changes the branch in me when the node settles.
 func NewGate(e env.Env, node Node, me *folder.Identity, state *catalog.State, peers *liveness.Peers, log *slog.Logger) *Gate {
-	g := &Gate{env: e, node: node, me: me, peers: peers, log: log}
+	g := &Gate{env: e, node: node, me: me, peers: peers, log: log, waiting: map[NodeID]waitingCopy{}}
 	g.leftOut.rehearsal, g.leftOut.returning = me.Rehearsal, state != nil
 	if me.Copy != nil {
 		g.settler = newSettler(g, state)

@@ -43,10 +43,13 @@ func (g *Gate) Enter(b *folder.Branch, catalog []byte, done func(error)) {
 	})
 }
 
-// Leads returns the addresses of nodes that an unsettled copy has come across.
-func (g *Gate) Leads() []string {
+// Leads returns the addresses of nodes that an unsettled copy has come across, or else those of the copies that ask this node.
+func (g *Gate) Leads() (addrs []string) {
 	if g.Settled() {
-		return nil
+		for _, waiting := range g.WaitingCopies() {
+			addrs = append(addrs, waiting.Addr)
+		}
+		return addrs
 	}
 	return slices.Sorted(maps.Keys(g.settler.leads))
 }

@@ -86,7 +86,7 @@ func latestBranch(reports []*Report) folder.Branch {
 	latest := reports[0].Branch
 	for range reports {
 		for _, r := range reports {
-			// A node that has joined since a branch began knows only its ID.
+			// A node that has joined since a branch began does not know its founders.
 			if slices.Contains(r.Branch.Ancestors, latest.ID) || r.Branch.ID == latest.ID && len(r.Branch.Founders) > 0 {
 				latest = r.Branch
 			}
