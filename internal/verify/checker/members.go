@@ -21,10 +21,19 @@ func (w *Work) takeOrFinish(take Req) *Ev {
 		}
 		// Another caller may get the members first, so the claim must not wait for ever.
 		claim := Req{Op: "claim", Space: take.Space, Pat: take.Pat, Max: 1000, Lease: longLease, Ref: take.Ref, ID: fmt.Sprint("members", w.serial.Add(1))}
-		for again := true; again; again = e.A.Code != "timeout" && undecided(e.A.Code) && w.ctx.Err() == nil {
+		for again, isInDoubt := true, false; again; again = again && w.ctx.Err() == nil {
 			ctx, cancel := context.WithTimeout(w.ctx, 2*time.Second)
 			e = w.until(ctx, w.roamer(), claim)
 			cancel()
+			if again = undecided(e.A.Code); e.A.Code != "timeout" {
+				isInDoubt = true
+				continue
+			}
+			// A time-out says nothing of an earlier try, which may hold the members for its long lease.
+			if again = false; isInDoubt {
+				left := w.brisk(Req{Op: "count", Space: take.Space, Pat: take.Pat}).A.Counts
+				again = left.Waiting+left.Claimed > 0
+			}
 		}
 		if e.A.Code == "disk_full" && strings.Contains(e.A.Msg, "quota") { // A space that is far over its quota starts no job.
 			w.send(w.ctx, w.roamer(), Req{Op: "quota", Space: take.Space})
