@@ -19,6 +19,19 @@ None of the rejected options was built. Those with a variant fail in `models/rat
 | Who ends a pause? | The catalog's leader, by its calendar clock | Each shard by itself would disagree with `status` and with the gateways. |
 | A timed pause meets another. | The later end wins, so pauses commute. | The last one wins. A job's pause would then end an operator's. |
 
+## While the home is down (3145)
+
+At first only the home gave out permits, so a wide bag with a rate stood still without it. No shard can tell a dead home from one that is cut off and still grants. Whatever lets the others go on must therefore be kept from a home that cannot reach them. Only the last design was built.
+
+| Design | Verdict |
+|---|---|
+| A part asks another shard once the home seems stuck. | The rate doubles in a partition. |
+| The keeper holds a lease from most shards, or from the catalog. | The bag would then wait for those, even with its home up. |
+| Each shard uses a share of its own while the home is silent. | At a low rate they all start a job at once, and uneven jobs leave shares unused. |
+| Each shard lends its share to one keeper at a time: the home, or the first shard after it that answers. | Chosen. There is one bucket on each side of a partition, and otherwise one in all. `models/rate_shares.pml` checks the loans. |
+
+A dead shard's share goes unused, also while the home is up. A new leader lends its share only after 1.5 s, since it cannot know its predecessor's promise. A bag that is in use costs each shard a call and a read barrier every 0.4 s.
+
 ## Figures
 
 Fewest and most starts in any 10 s, from `TestARateBoundsTheStartsOfEveryKindOfLoop`. The nodes, the workers and other tests shared three cores of an overloaded machine.

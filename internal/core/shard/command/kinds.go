@@ -134,8 +134,9 @@ const (
 	KindGiveWay        Kind = 183
 	KindFindStragglers Kind = 200
 
-	KindSetPolicy  Kind = 148
-	KindAskPermits Kind = 250
+	KindSetPolicy   Kind = 148
+	KindAskPermits  Kind = 250
+	KindBorrowShare Kind = 251
 
 	KindPostAccounts Kind = 156
 
@@ -278,8 +279,9 @@ var kinds = [Kinds]struct {
 	KindBreak:          {empty: empty[Break], since: wire.Version6},
 	KindFindStragglers: {empty: empty[FindStragglers], since: wire.Version6},
 
-	KindSetPolicy:  {empty: empty[SetPolicy], since: wire.Version6},
-	KindAskPermits: {empty: empty[AskPermits], since: wire.Version6},
+	KindSetPolicy:   {empty: empty[SetPolicy], since: wire.Version6},
+	KindAskPermits:  {empty: empty[AskPermits], since: wire.Version6},
+	KindBorrowShare: {empty: empty[BorrowShare], since: wire.Version7},
 
 	KindPostAccounts: {empty: empty[PostAccounts], since: wire.Version6},
 

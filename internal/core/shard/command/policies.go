@@ -8,7 +8,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple SetPolicy Pause AskPermits
+//msgp:tuple SetPolicy Pause AskPermits BorrowShare
 
 // SetPolicy brings a shard a space's policy. It needs cluster version 6.
 type SetPolicy struct {
@@ -17,7 +17,7 @@ type SetPolicy struct {
 	Trimmed string
 }
 
-// AskPermits asks the leader of a bag's home for permits to start its jobs, and waits for at least one. The answer has
+// AskPermits asks the keeper of a bag's rate for permits to start its jobs, and waits for at least one. The answer has
 // their number as its Count, and as its Stock the milliseconds for which the call waited. It needs cluster version 6.
 type AskPermits struct {
 	Space     uint64
@@ -32,6 +32,18 @@ type AskPermits struct {
 func (*AskPermits) Kind() Kind { return KindAskPermits }
 
 func (c *AskPermits) space() uint64 { return c.Space }
+
+// BorrowShare asks a shard to lend Keeper its share of a wide bag's rate. It is Done, or gets None. It needs cluster version 7.
+type BorrowShare struct {
+	Space     uint64
+	Signature string
+	Keeper    uint32
+}
+
+// Kind implements Command.
+func (*BorrowShare) Kind() Kind { return KindBorrowShare }
+
+func (c *BorrowShare) space() uint64 { return c.Space }
 
 // Pause stands in for SetPolicy before cluster version 6. It has only the patterns of the paused bags, end to end.
 type Pause struct {

@@ -6,9 +6,12 @@ var anyTagGetsAJob = edit{leaderDir + "log.go", "l.withholdJobsForTag(c)", ""}
 
 var rateBugs = []Bug{
 	{
-		Name:  "each-shard-has-the-whole-rate",
-		edits: []edit{{leaderDir + "rates/permits.go", "b.asking = l.Links.Call(b.Home, ask,", "b.asking = l.Links.Call(l.Shard, ask,"}},
-		test:  goTest{"./internal/verify/sim", "TestTheShardsOfAWideBagShareOneRate", "the starts of 10 s miss the rate"},
+		Name: "each-shard-has-the-whole-rate",
+		edits: []edit{
+			{leaderDir + "rates/permits.go", "keeper := b.Home", "keeper := l.Shard"},
+			{leaderDir + "rates/bucket.go", "b.PerSecond * l.shareOf(b)", "b.PerSecond"},
+		},
+		test: goTest{"./internal/verify/sim", "TestTheShardsOfAWideBagShareOneRate", "the starts of 10 s miss the rate"},
 	},
 	{
 		Name:  "claim-keeps-its-permit",

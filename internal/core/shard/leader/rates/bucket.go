@@ -11,7 +11,7 @@ import (
 // longestDebt bounds how long a bag stands still for jobs that have started late.
 const longestDebt = 5 * time.Second
 
-// bucket has the permits that a bag's home may give out. Its level is below 0 while it is owed some.
+// bucket has the permits that a bag's keeper may give out. Its level is below 0 while it is owed some.
 type bucket struct {
 	level    float64
 	filledAt time.Duration
@@ -33,10 +33,12 @@ type grant struct {
 }
 
 // fill adds what the bucket has gained by now, and what has come back.
-func (b *bag) fill(now time.Duration, returned int64) {
+func (l *Leader) fill(b *bag, returned int64) {
+	now := l.Now()
 	if b.PerSecond > 0 {
-		most := 1 + b.PerSecond*bucketTime.Seconds()
-		level := min(b.bucket.level+b.PerSecond*(now-b.bucket.filledAt).Seconds(), most)
+		perSecond := b.PerSecond * l.shareOf(b)
+		most := 1 + perSecond*bucketTime.Seconds()
+		level := min(b.bucket.level+perSecond*(now-b.bucket.filledAt).Seconds(), most)
 		b.bucket.level = max(min(level+float64(returned), most), -1-b.PerSecond*longestDebt.Seconds())
 	}
 	b.bucket.filledAt = now
@@ -53,7 +55,7 @@ func (l *Leader) queue(ask waitingAsk) {
 	switch {
 	case asked.Jobs == 0:
 		if ask.call.Answer(command.Outcome{Status: command.Done}); b != nil {
-			b.fill(l.Now(), asked.Returned)
+			l.fill(b, asked.Returned)
 			l.giveOut(b)
 		}
 	case b == nil:
@@ -68,7 +70,10 @@ func (l *Leader) queue(ask waitingAsk) {
 func (l *Leader) giveOut(b *bag) {
 	k := &b.bucket
 	k.asks = slices.DeleteFunc(k.asks, func(ask waitingAsk) bool { return ask.call.EndsIfWithdrawn() })
-	for b.fill(l.Now(), 0); len(k.asks) > 0 && k.level >= 1; k.asks = kernel.DropFirst(k.asks) {
+	if len(k.asks) > 0 {
+		b.borrowed.neededUntil = l.Now() + loanTime
+	}
+	for l.fill(b, 0); len(k.asks) > 0 && k.level >= 1; k.asks = kernel.DropFirst(k.asks) {
 		ask := k.asks[0]
 		count := min(ask.command().Jobs, max(uint64(k.level)/uint64(len(k.asks)), 1))
 		k.level -= float64(count)
@@ -86,5 +91,5 @@ func (l *Leader) answerAsk(c *kernel.Call) {
 func (l *Leader) takeGrantBack(c *kernel.Call) {
 	g := l.granted[c]
 	delete(l.granted, c)
-	g.bag.fill(l.Now(), int64(g.count))
+	l.fill(g.bag, int64(g.count))
 }

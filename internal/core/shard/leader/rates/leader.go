@@ -1,5 +1,6 @@
 // Package rates bounds how often a bag's jobs start, on all shards together. The leader of the bag's home has a bucket that
 // fills at the rate (bucket.go). Each leader that has claims for the bag asks that for permits (permits.go), also its own.
+// While a wide bag's home is silent, another shard keeps a bucket in its place (shares.go).
 //
 // Nothing is logged. A new leader's bucket starts empty, and an old one's grants fail at the read barrier. A leader picks
 // a job only while it has more permits than picks, and pays once the claim is applied, so a stalled log gathers no burst.
@@ -50,11 +51,13 @@ type Needs struct {
 	AfterBarrier func(*kernel.Call)
 }
 
-// bag is one that has a rate. Only its home uses the bucket.
+// bag is one that has a rate. Only its keepers use the bucket.
 type bag struct {
 	policy.Rate
-	key    store.BagKey
-	bucket bucket
+	key      store.BagKey
+	bucket   bucket
+	ownShare ownShare
+	borrowed borrowed
 	permits
 }
 
@@ -68,6 +71,7 @@ var Handlers = kernel.Handlers[*Leader]{
 	command.KindAskPermits: {
 		Serve: (*Leader).serveAsk, Confirmed: (*Leader).answerAsk, Withdrawn: (*Leader).takeGrantBack, Traits: kernel.IsPoll | kernel.OutlivesSpace,
 	},
+	command.KindBorrowShare: {Serve: kernel.Typed((*Leader).serveBorrow), Confirmed: (*Leader).answerBorrow, Traits: kernel.IsPoll},
 }
 
 // Start follows the policies with which the term begins.
@@ -84,18 +88,20 @@ func (l *Leader) Follow(space uint64, rates []policy.Rate) {
 		b := l.byBag[key]
 		if b == nil {
 			b = &bag{key: key, bucket: bucket{filledAt: l.Now()}}
-			if l.byBag[key], l.all = b, append(l.all, b); l.hasStarted { // No earlier leader has had this rate, so the first job need not wait.
+			if l.byBag[key], l.all = b, append(l.all, b); !l.hasStarted {
+				b.ownShare = ownShare{isUnknown: true, endAt: l.Now() + promiseTime}
+			} else if l.Shard == rate.Home { // No earlier leader has had this rate, so the first job need not wait.
 				b.bucket.level = 1
 			}
 		}
-		b.fill(l.Now(), 0)
+		l.fill(b, 0)
 		b.Rate, kept[b] = rate, true
 	}
 	l.all = slices.DeleteFunc(l.all, func(b *bag) bool {
 		isLifted := b.key.Space() == space && !kept[b]
 		if isLifted {
 			delete(l.byBag, b.key)
-			l.stopAsking(b)
+			l.stopCalls(b)
 			l.early = append(l.early, b.bucket.asks...) // Their callers give up once they hear of it too.
 			l.lifted = append(l.lifted, b.copies...)
 		}
@@ -126,6 +132,7 @@ func (l *Leader) Tick() {
 	}
 	for _, b := range l.all {
 		l.giveOut(b)
+		l.borrow(b)
 		l.tickPermits(b)
 	}
 }
@@ -133,6 +140,11 @@ func (l *Leader) Tick() {
 // Stop withdraws the calls to other shards.
 func (l *Leader) Stop() {
 	for _, b := range l.all {
-		l.stopAsking(b)
+		l.stopCalls(b)
 	}
+}
+
+func (l *Leader) stopCalls(b *bag) {
+	l.stopAsking(b, func(uint32) bool { return true })
+	l.stopBorrowing(b)
 }

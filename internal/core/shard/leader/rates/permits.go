@@ -2,6 +2,7 @@ package rates
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/link"
@@ -18,11 +19,12 @@ type permits struct {
 	// lots are oldest first, and have held in all.
 	lots []lot
 	held int
-	// returned is what the home has yet to be told, as in command.AskPermits.
+	// returned is what the keeper has yet to be told, as in command.AskPermits.
 	returned int64
 	// spent counts the jobs since the last ask.
-	spent    int
-	asking   *link.Call
+	spent int
+	// asking has a call for the keeper, and one for each silent shard before it, which shows when that is back.
+	asking   []*link.Call
 	wantedAt time.Duration
 	// wasLate is set if the last permits were long on their way.
 	wasLate bool
@@ -81,16 +83,27 @@ func (l *Leader) Want(key store.BagKey, jobs int) {
 	if b == nil {
 		return
 	}
-	if b.wantedAt = l.Now(); b.asking != nil {
+	b.wantedAt = l.Now()
+	keeper := l.keeperOf(b)
+	if slices.ContainsFunc(b.asking, func(c *link.Call) bool { return c.Shard() == keeper }) {
 		return
 	}
 	// A gateway asks for one offer at a time, however many workers it has. So a busy shard asks for as many more as it has just used.
 	ask, sentAt := &command.AskPermits{Space: b.key.Space(), Signature: b.Signature, Jobs: uint64(jobs + b.spent)}, l.Now()
 	b.spent = 0
-	b.asking = l.Links.Call(b.Home, ask, func(a *command.Answer) {
-		b.asking = nil
+	b.asking = append(b.asking, l.Links.Call(keeper, ask, func(a *command.Answer) {
+		b.asking = slices.DeleteFunc(b.asking, func(c *link.Call) bool { return c.Shard() == keeper })
 		l.receive(b, int(a.Outcome.Count), l.Now()-sentAt-time.Duration(a.Stock)*time.Millisecond)
-	})
+	}))
+}
+
+// keeperOf returns the bag's home, or the first shard after it that answers.
+func (l *Leader) keeperOf(b *bag) uint32 {
+	keeper := b.Home
+	for l.isSilent(keeper) && l.isShared(b) {
+		keeper = (keeper + 1) % l.Links.View().Shards
+	}
+	return keeper
 }
 
 // receive takes in permits. Those that were held up would come together with later ones, so they go back, unless the way is always so slow.
@@ -105,11 +118,14 @@ func (l *Leader) receive(b *bag, count int, onTheWay time.Duration) {
 	l.needs.Permitted()
 }
 
-func (l *Leader) stopAsking(b *bag) {
-	if b.asking != nil {
-		l.Links.Withdraw(b.asking, func(a *command.Answer) { b.returned += int64(a.Outcome.Count) })
-		b.asking = nil
-	}
+func (l *Leader) stopAsking(b *bag, isNeedless func(shard uint32) bool) {
+	b.asking = slices.DeleteFunc(b.asking, func(c *link.Call) bool {
+		if !isNeedless(c.Shard()) {
+			return false
+		}
+		l.Links.Withdraw(c, func(a *command.Answer) { b.returned += int64(a.Outcome.Count) })
+		return true
+	})
 }
 
 // AwaitCopy pays for a second copy of a bag's job, which no search picks. It calls done once, at once if the bag has no rate.
@@ -139,11 +155,11 @@ func (l *Leader) serveCopies(b *bag) {
 
 func (l *Leader) tickPermits(b *bag) {
 	l.expire(b)
-	if l.serveCopies(b); l.Now()-b.wantedAt > wantedFor {
-		l.stopAsking(b)
-	}
+	l.serveCopies(b)
+	keeper, isWanted := l.keeperOf(b), l.Now()-b.wantedAt <= wantedFor
+	l.stopAsking(b, func(shard uint32) bool { return !l.isSilent(shard) && (!isWanted || shard != keeper) })
 	if b.returned != 0 {
-		l.Links.Call(b.Home, &command.AskPermits{Space: b.key.Space(), Signature: b.Signature, Returned: b.returned}, nil)
+		l.Links.Call(keeper, &command.AskPermits{Space: b.key.Space(), Signature: b.Signature, Returned: b.returned}, nil)
 		b.returned = 0
 	}
 }
