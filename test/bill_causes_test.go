@@ -42,6 +42,30 @@ func TestARunThatOutlastsARestartAndIsTakenBackIsNoOutages(t *testing.T) {
 	require.GreaterOrEqual(t, b.Times[bill.Failures], hung.millis())
 }
 
+func TestARunThatOutlastsARestartAndLosesToItsCopyIsNoOutages(t *testing.T) {
+	t.Parallel()
+	for _, ending := range []string{"the copy finishes", "the holder saves too late"} {
+		t.Run(ending, func(t *testing.T) {
+			t.Parallel()
+			cluster := clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 1})
+			s := newSpaceAt(t, cluster.Addrs(), nil)
+			holder, first := s.straggle(intJobs, nil, sl.WithSecondCopies())
+			other := s.startPuppet("copy", intJobs, sl.WithSecondCopies())
+			second := other.next()
+			require.NoError(t, cluster.Restart(s.ctx, 0))
+			require.NoError(t, sl.ClaimOf(first.ctx).Renew(s.ctx))
+			if ending == "the copy finishes" {
+				other.end(second, nil)
+			} else {
+				require.NoError(t, sl.ClaimOf(second.ctx).SaveAndWait(s.ctx, []byte("far")))
+				require.ErrorIs(t, sl.ClaimOf(first.ctx).SaveAndWait(s.ctx, []byte("near")), sl.ErrClaimLost)
+			}
+			holder.requireStopped(first)
+			s.awaitBill(func(b *admin.Bill) bool { return b.Times[bill.Slow] > 0 })
+		})
+	}
+}
+
 func TestTheBytesOfSavesAreNotShownAsCommands(t *testing.T) {
 	t.Parallel()
 	s := newSpaceAt(t, clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 1}).Addrs(), nil)
