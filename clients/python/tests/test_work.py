@@ -3,6 +3,7 @@
 import asyncio
 import ctypes
 import fcntl
+import itertools
 import os
 import pty
 import signal
@@ -390,15 +391,15 @@ def test_stop_after_hands_back_a_job_that_outlasts_its_grace(space):
     assert space.count("job", int) == (3, 0, 0)
 
 
-def test_on_finish_hears_of_stored_and_lost_results(space):
-    def dock(job):
-        if job.tuple[1] == 1 and not job.failures:
-            eventually(lambda: space.count("job", int).claimed == 0)
-        double(job)
+def test_on_finish_hears_of_stored_and_lost_results(space, proxy, behind_proxy):
+    def take_back_at_second_finish(request):
+        if request.get("op") == wire.FINISH and next(finishes) == 1:
+            space.take_back(space.held("job", 1))
 
-    heard = []
+    heard, finishes = [], itertools.count()
+    proxy.answer = take_back_at_second_finish
     load(space, 2)
-    space.work(dock, "job", int, max_age=1, on_finish=heard.append, until_done=True)
+    behind_proxy.work(double, "job", int, ahead=0, on_finish=heard.append, until_done=True)
     assert [(each.results, type(each.error)) for each in heard] == [
         ([("result", 0)], type(None)),
         ([("result", 2)], shardline.ClaimLost),

@@ -186,8 +186,8 @@ func newLoop(space *Space, config Config, paid *meter.Pool) *loop {
 		l.Lease.MaxAgeMillis += uint64(oldestStart.Milliseconds())
 	}
 	if l.Lease.MaxAgeMillis > 0 && l.Batches.Size == 0 && !l.Lease.Backstop && !l.Lease.Detached {
-		l.ageLimit = fromMillis(l.Lease.MaxAgeMillis)
-		l.Lease.MaxAgeMillis = delayMillis(min(l.ageLimit+ageMargin, limits.MaxLease))
+		maxAge := fromMillis(l.Lease.MaxAgeMillis)
+		l.ageLimit, l.Lease.MaxAgeMillis = maxAge-l.SignalGrace, delayMillis(min(maxAge+ageMargin, limits.MaxLease))
 	}
 	if l.hasPipeline() {
 		l.ahead = newPipeline(l, l.aheadLimit())
@@ -270,9 +270,12 @@ func (l *loop) run(ctx context.Context) error {
 			cause = end
 		}
 	}
+	l.mu.Lock()
+	fault := l.err // The session may end at any time.
+	l.mu.Unlock()
 	switch {
-	case l.err != nil:
-		return l.err
+	case fault != nil:
+		return fault
 	case errors.Is(cause, errEmptied) && l.lostToEmptying.Load():
 		return EmptiedError{errcode.OfLaterStep(errcode.New(errcode.Timeout, "stopped before the campaign was done: %v", cause))}
 	case errors.Is(cause, errEmptied): // A driver may empty the space before its idle workers have seen the end.
