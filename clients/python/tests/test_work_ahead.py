@@ -203,6 +203,7 @@ def test_a_worker_that_was_cut_off_starts_none_of_its_lost_jobs(
         proxy.cut()
         eventually(lambda: space.count(*JOB).claimed == 0)
         assert space.try_take_many(*JOB, limit=5000)
+        eventually(lambda: not space.try_take_many(*JOB, limit=5000))  # one take may leave some
         gate.open()
         is_reachable.set()
         loop.result()
