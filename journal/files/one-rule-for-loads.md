@@ -12,7 +12,8 @@ The losing options were argued, and not built.
 | | **Refuse, as without the flag** | Chosen. A name whose first load had the wrong columns now needs `--columns`, `--types`, another name or an emptied space. |
 | Which namesakes belong to another file of the command? | None | Refuses the rerun of `1/a.csv` and `2/a.csv` with a new `3/a.csv`, if all have a control row. |
 | | Those that a file of the same name starts with | Misses a copy in `old/`. It remains the rule for plans of 0.6. |
-| | **The same, unless the plan came from this file's folder** | Chosen. A plan records a hash of its folder. |
+| | The same, unless the plan came from this file's folder | Built first. It missed the copy once the folder had another path ([3424](../bugs/3424-edit-beside-a-copy-by-another-path.md)). |
+| | **The same, if that file lies in the plan's folder** | Chosen. A plan records a hash of its folder. |
 | Under which key are hashes stored? | The plan's ID, written again after a lost turn | Numbers enter the ID, so the work grows with the square of the loads. |
 | | A hash of the content | Programs of 0.6 would find none for most numbered loads. |
 | | **The ID of the first try, recorded in the plan** | Chosen. Programs of 0.6 miss only those of a numbered load that lost a turn, and fall back on the 16 samples. |

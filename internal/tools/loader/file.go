@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/tinylib/msgp/msgp"
@@ -34,6 +35,9 @@ type file struct {
 	textDigest uint64
 	// growing is set if the file is being written, and unended if its last row lacks its end.
 	growing, unended bool
+	// hasBadHeader is set once a molecule's header has been put right or refused, and hasRawHeaders if none is to be.
+	hasBadHeader  atomic.Bool
+	hasRawHeaders bool
 	// shape is the file's own, before it was made to agree with others.
 	shape shape
 	// columns are those of the schema that become fields, in the fields' order, and places are their indexes there.
@@ -99,6 +103,7 @@ func (l *load) tableOptions(f *file) tabular.Options {
 	o := l.Options.Options
 	named, _ := tabular.FormatOf(f.source.name)
 	o.Format, o.Growing, o.Partitions = cmp.Or(o.Format, named), f.growing, f.partitions
+	o.RawHeaders, o.OnBadHeader = f.hasRawHeaders, func() { f.hasBadHeader.Store(true) }
 	if o.NameFirst = l.As == ""; !o.NameFirst {
 		o.PrefixFields, o.PrefixBytes = 1, len(msgp.AppendString(nil, l.As))
 	}
@@ -204,10 +209,10 @@ func (l *load) survey(ctx context.Context, f *file, named func() error) error {
 	if err := f.source.measureAgain(ctx); err != nil {
 		return err
 	}
-	err := l.surveyRows(ctx, f, named)
+	err := l.surveyAsLoaded(ctx, f, named)
 	if (err != nil || f.unended) && ctx.Err() == nil && f.source.isBeingWritten(ctx) {
 		f.growing = true
-		err = l.surveyRows(ctx, f, named)
+		err = l.surveyAsLoaded(ctx, f, named)
 	}
 	if err := f.source.outcome(err); err != nil {
 		return err
@@ -264,7 +269,7 @@ func (f *file) baseName() string {
 func (l *load) startComparison(ctx context.Context, f *file, earlier *ledger, s shape) {
 	f.past, f.compared = earlier.history(f.baseName(), s.pattern(l.name), l.Again), f.columnsAs(s)
 	if f.past.pipeFile = filepath.Base(f.source.name); !f.source.isPipe() {
-		f.past.folder = xxhash.Sum64String(filepath.Dir(f.source.name))
+		f.past.folder = f.source.folder
 	}
 	f.past.newFrom, f.past.newRows.spool = max(l.FromRow, 1)-1, l.spool
 	f.past.continues = func(cut *unendedRow) bool { return f.source.tail(ctx, cut.Size) == cut.Tail }

@@ -44,7 +44,7 @@ type history struct {
 
 	marks tabular.Marks
 
-	// owners has, for each plan, the names of the command's files that start with it.
+	// owners is the load's.
 	owners map[string]map[string]bool
 	// wasCleared, if set, knows the plans that the new rows were found not to overlap.
 	wasCleared func(*plan) bool
@@ -154,6 +154,9 @@ func (h *history) longest() (longest *plan) {
 func (h *history) draft() *plan {
 	p := &plan{File: h.file, Folder: h.folder, Pattern: h.pattern, Rows: h.rows, sketch: h.text, Values: new(h.values)}
 	p.Digest, p.Values.Digest = h.textDigest.sum(), h.trail.sum()
+	if h.pipeFile != h.file {
+		p.Pipe = h.pipeFile
+	}
 	return p
 }
 

@@ -90,7 +90,7 @@ type load struct {
 	shape shape
 	// settled is the shape of the files that a load has written before it has checked the rest.
 	settled *shape
-	// owners has, for each earlier plan that some of its files start with, the names of those.
+	// owners has, for each earlier plan that some of its files start with, the names of those. They map to whether such a file is where the plan's was.
 	owners map[string]map[string]bool
 	// storedRows has the keys of the hashes that it has stored.
 	storedRows map[stretch]string
@@ -510,7 +510,8 @@ func (l *load) findOwners(ctx context.Context) error {
 			if l.owners[id] == nil {
 				l.owners[id] = map[string]bool{}
 			}
-			l.owners[id][f.baseName()] = true
+			p := l.ledger.plans[id]
+			l.owners[id][f.baseName()] = l.owners[id][f.baseName()] || p != nil && p.mayBeFrom(f.past.folder)
 		}
 	}
 	return nil

@@ -54,3 +54,11 @@ func TestNoSpellingLoadsTheRowsOfAnOldReleaseTwice(t *testing.T) {
 		})
 	}
 }
+
+// Before 0.6 the space had no hashes of a load's rows, so only the plan's sample shows an edit.
+func TestAnEditIsSeenByTheSampleOfAnOldPlan(t *testing.T) {
+	l := newLab(t, startSpace(t))
+	l.recordOldLoad(l.save("a.csv", names(0, 1000)), true)
+	_, err := l.load(l.Context(), l.save("a.csv", names(1, 1000)), header())
+	require.ErrorIs(t, err, errTwice)
+}

@@ -52,6 +52,7 @@ func TestOneRuleForAllLoads(t *testing.T) {
 	for name, test := range map[string]func(lab){
 		"again lines up": againLinesColumnsUp, "copy": aCopyExcusesNoEdit, "pipes": allPipesAreNamesakes, "pipe of 0.6": aNamedPipeOfRelease06,
 		"same text": sameTextInOtherColumnsIsNew, "repeat": aGrownCopyMayRepeatItsOwnRows, "lost turn": rowsAreStoredOnce, "many": manyNamesakes,
+		"file after pipe": aFileFollowsItsNamedPipe, "renamed folder": aCopyExcusesNoEditInARenamedFolder,
 	} {
 		t.Run(name, func(t *testing.T) { test(newLab(t, space)) })
 	}
@@ -102,6 +103,29 @@ func aNamedPipeOfRelease06(l lab) {
 	l.mustLoad(l.save("rows", names(0, 1000)), header())
 	_, err := l.load(l.Context(), l.pipe("rows", names(999, 1100)), header())
 	require.ErrorIs(l, err, errTwice)
+}
+
+func aFileFollowsItsNamedPipe(l lab) {
+	l.mustLoad(l.pipe("a.csv", names(0, 1000)), header())
+	_, err := l.load(l.Context(), l.save("a.csv", names(999, 1100)), header())
+	require.ErrorIs(l, err, errTwice)
+}
+
+func aCopyExcusesNoEditInARenamedFolder(l lab) {
+	l.saveAll("lib/a.csv", names(0, 1000))
+	l.mustLoad(filepath.Join(l.dir, "lib"), header())
+	l.saveAll("lib/old/a.csv", names(0, 1000), "lib/a.csv", names(999, 1500))
+	renamed, link := filepath.Join(l.dir, "renamed"), filepath.Join(l.TempDir(), "link")
+	require.NoError(l, os.Rename(filepath.Join(l.dir, "lib"), renamed))
+	_, err := l.load(l.Context(), renamed, header())
+	require.ErrorIs(l, err, errTwice)
+
+	// Files of one name that share a row stay apart, by whichever link they are reached.
+	l.saveAll("sets/1/b.csv", names(2000, 2100))
+	l.mustLoad(filepath.Join(l.dir, "sets"), header())
+	l.saveAll("sets/2/b.csv", names(2099, 2200))
+	require.NoError(l, os.Symlink(filepath.Join(l.dir, "sets"), link))
+	l.mustLoad(link, header())
 }
 
 func sameTextInOtherColumnsIsNew(l lab) {

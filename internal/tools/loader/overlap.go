@@ -190,7 +190,7 @@ func (h *history) rivals(run string) (rivals []*plan) {
 func (h *history) namesakes(skip func(*plan) bool) map[*plan]bool {
 	namesakes := map[*plan]bool{}
 	for _, p := range h.sorted {
-		if p.File != h.file && p.File != h.pipeFile || skip != nil && skip(p) {
+		if p.File != h.file && p.File != h.pipeFile && p.Pipe != h.file || skip != nil && skip(p) {
 			continue
 		}
 		for isHere := h.folder != 0 && p.Folder == h.folder; p != nil; p = h.plans[p.Base] {
@@ -204,7 +204,7 @@ func (h *history) namesakes(skip func(*plan) bool) map[*plan]bool {
 }
 
 // belongsToAnother reports whether a plan is that of another file of the command, which starts with its rows.
-// A copy proves nothing about a namesake, unless it has the same name and the plan came from another folder.
+// A copy proves nothing about a namesake, unless it has the same name and lies in the plan's folder, and this file does not.
 func (h *history) belongsToAnother(p *plan, namesakes map[*plan]bool) bool {
 	if isHere, isNamesake := namesakes[p]; isNamesake {
 		return !isHere && h.owners[p.ID][h.file]

@@ -14,6 +14,8 @@ import (
 type plan struct {
 	ID   string `json:"id"`
 	File string `json:"file"` // without its folder
+	// Pipe is the name of a named pipe, whose File is that of all pipes.
+	Pipe string `json:"pipe,omitempty"`
 	// Folder is the hash of the file's folder. It is 0 for a pipe, and before release 0.7.
 	Folder  uint64 `json:"folder,omitempty"`
 	Pattern []byte `json:"pattern"`
@@ -65,6 +67,11 @@ type unendedRow struct {
 }
 
 func (p *plan) isAlias() bool { return p.From == p.Rows }
+
+// mayBeFrom reports whether the plan's file was in a folder. Releases before 0.7 recorded none, and a pipe has none.
+func (p *plan) mayBeFrom(folder uint64) bool {
+	return p.Folder == 0 && p.Hashes == "" || p.Folder != 0 && p.Folder == folder
+}
 
 // byValues reports whether the plan's rows can be compared by their values with those of a file of this pattern.
 func (p *plan) byValues(pattern []byte) bool {

@@ -32,6 +32,7 @@ type source struct {
 	info        os.FileInfo // as the load found it
 	start, size int64
 	fingerprint uint64 // of a file's size and head
+	folder      uint64 // the hash of a file's, by whichever links it is reached
 	copy        *os.File
 	pipe        io.Reader     // nil once it has been read
 	repeats     *bufio.Reader // a pipe that gives its content again for each pass
@@ -91,7 +92,12 @@ func newSource(ctx context.Context, path string) (s *source, err error) {
 			return nil, err
 		}
 	}
-	s.info, s.size = info, info.Size()-s.start
+	folder := filepath.Dir(s.name)
+	if !storage.InBucket(path) {
+		resolved, _ := filepath.EvalSymlinks(folder) // A name that is not UTF-8 is spelled otherwise here.
+		folder = cmp.Or(resolved, folder)
+	}
+	s.info, s.size, s.folder = info, info.Size()-s.start, xxhash.Sum64String(folder)
 	file, err := s.openFile(ctx)
 	if err != nil {
 		return nil, err

@@ -133,5 +133,9 @@ func TestLoadPutsAMoleculesHeaderRight(t *testing.T) {
 		{file: untitled[1:] + "$$$$\n\n" + untitled, Options: sd, rows: strings.Repeat(fmt.Sprintf(`(%q, "")`, untitled), 2)},
 		{file: molfile + "$$$$\nUsing seed 7\n" + molfile, Options: sd, refusal: "line 8: the molecule's fourth line"},
 		{file: sdRecord("> <S0->S1>\n1\n\n> <S0->T1>\n2\n\n"), Options: columns("S0->T1"), rows: "(2)"},
+		{file: sdRecord(">  <MW>  (lig1->lig2)\n1\n\n> 7 <S0->(S1)> (c.35G>A)\n2\n\n"), Options: columns("MW", "S0->(S1)"), rows: "(1, 2)"},
+		{file: strings.Replace(molfile, "2D\n\n", "2D\n", 1), Options: sd, rows: fmt.Sprintf(`(%q, "methane")`, molfile)},
+		{file: strings.Replace(untitled, "2D\n\n", "2D\n", 1)[1:], Options: sd, rows: fmt.Sprintf(`(%q, "")`, untitled)},
+		{file: "RDKit          3D\nnote" + untitled[len("\n  sketch 2D\n"):], Options: Options{Format: SD, Columns: []string{"name"}}, rows: `("")`},
 	})
 }

@@ -12,6 +12,9 @@ const headerLines, tableEnd = 3, "\nM  END"
 // The line of counts starts with two of three columns each. Old programs leave out the version at its end.
 var countsLine, versionedCounts = regexp.MustCompile(`^[ \d]{2}\d[ \d]{2}\d`), regexp.MustCompile(`^[ \d]+V[23]000\s*$`)
 
+// programLine is a header's second line. It starts with initials, which are mostly blank, and has the dimensions behind a date or its gap.
+var programLine = regexp.MustCompile(`^\s+\S|(\d{10}|  )[23]D\b`)
+
 func isBlank(text []byte) bool { return len(bytes.TrimSpace(text)) == 0 }
 
 // findCounts returns the index of a table's line of counts, or -1. A line without a version counts only
@@ -31,6 +34,7 @@ func findCounts(lines [][]byte) int {
 
 // withWholeHeader returns a record with exactly three lines before its counts, or nil. Readers skip any other molecule.
 // A title is often blank, so trimming a text removes it, and joining texts may add blank lines.
+// A first line that shows no sign of that stays the title.
 func withWholeHeader(record []byte) []byte {
 	rest := record
 	for range headerLines {
@@ -47,7 +51,14 @@ func withWholeHeader(record []byte) []byte {
 			return record[len(added):]
 		}
 	case at > 0:
-		return slices.Concat(bytes.Repeat([]byte("\n"), headerLines-at), record)
+		header, before := slices.Concat(lines[:at]...), 0
+		if programLine.Match(lines[0]) {
+			before = 1
+		} else if isBlank(lines[at-1]) {
+			before = headerLines - at
+		}
+		blanks := bytes.Repeat([]byte("\n"), headerLines-at)
+		return slices.Concat(blanks[:before], header, blanks[before:], record[len(header):])
 	}
 	return nil
 }

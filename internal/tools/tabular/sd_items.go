@@ -18,8 +18,8 @@ type sdItem struct {
 }
 
 // itemHead is a line such as "> 25 <MW> (reg-7)", and not a value such as ">10".
-// The name runs to the last >, since programs write names such as S0->S1.
-var itemHead = regexp.MustCompile(`^>(?:\s[^<]*|\d+\s+)?<(.*)>`)
+// The name runs to the last > outside such a registry number, since programs write names such as S0->S1.
+var itemHead = regexp.MustCompile(`^>(?:\s[^<]*|\d+\s+)?<(.*?)>(?:\s[^<>(]*\(.*\)|\([^)]*\))?[^>]*$`)
 
 // appendItems finds the items in what follows a molecule's table. Each runs from its head to the next, however the blank lines fall.
 func appendItems(items []sdItem, data []byte) []sdItem {

@@ -22,6 +22,7 @@ var molfileStart = regexp.MustCompile(`\A(.*\n){3}[ \d]{6}.*(V[23]000|\n( *-?\d+
 // those of its data items that the user asked for.
 type sdRows struct {
 	stateless
+	options *Options
 	lines   *lines
 	columns []string
 	picks   []itemPick // of the columns after the first two
@@ -31,8 +32,8 @@ type sdRows struct {
 	cells   []cell
 }
 
-func openSD(lines *lines, wanted []string) *sdRows {
-	r := &sdRows{lines: lines, columns: []string{"molecule", "name"}}
+func openSD(o *Options, lines *lines, wanted []string) *sdRows {
+	r := &sdRows{options: o, lines: lines, columns: []string{"molecule", "name"}}
 	for _, name := range wanted {
 		if _, err := strconv.Atoi(name); err != nil && !slices.Contains(r.columns, name) {
 			twin := slices.ContainsFunc(wanted, func(other string) bool {
@@ -48,7 +49,7 @@ func (r *sdRows) line() int       { return r.start }
 func (r *sdRows) names() []string { return r.columns }
 
 func (r *sdRows) fork(t *Table) rowReader {
-	return &sdRows{lines: t.lines, columns: r.columns, picks: slices.Clone(r.picks)}
+	return &sdRows{options: &t.options, lines: t.lines, columns: r.columns, picks: slices.Clone(r.picks)}
 }
 
 func (r *sdRows) learned() (facts int) {
@@ -68,7 +69,7 @@ func (r *sdRows) next() ([]cell, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	molecule := withWholeHeader(r.text)
+	molecule := r.molecule()
 	if molecule == nil {
 		return nil, lineError(r.start, "the molecule's fourth line does not count its atoms, so its three lines of header are broken")
 	}
@@ -80,6 +81,17 @@ func (r *sdRows) next() ([]cell, error) {
 		}
 	}
 	return r.cells, nil
+}
+
+func (r *sdRows) molecule() []byte {
+	if r.options.RawHeaders {
+		return r.text
+	}
+	molecule := withWholeHeader(r.text)
+	if len(molecule) != len(r.text) && r.options.OnBadHeader != nil {
+		r.options.OnBadHeader()
+	}
+	return molecule
 }
 
 // readRecord reads up to the next $$$$ line. The last record may lack that, if it is whole.

@@ -72,6 +72,9 @@ type Options struct {
 	Partitions []Partition
 	// Growing says that the file is still being written, so that a last row without its end is not whole.
 	Growing bool
+	// RawHeaders leaves the headers of molecules as they are. Otherwise OnBadHeader, if set, is called from any goroutine at each that is put right or refused.
+	RawHeaders  bool
+	OnBadHeader func()
 	// pieceBytes is about how much of a table one core reads at a time. A guess at the types goes by guessRows,
 	// or by fewer if they fill headBytes. Only tests set them.
 	pieceBytes, guessRows int
@@ -232,7 +235,7 @@ func (t *Table) openText(r io.Reader) (rowReader, error) {
 			return slices.ContainsFunc(o.Partitions, func(p Partition) bool { return strings.EqualFold(p.Key, name) })
 		})
 		cutter.wholeRows = wholeMolecules
-		return openSD(lines, items), nil
+		return openSD(o, lines, items), nil
 	case Parquet:
 		return nil, errors.New("this is no Parquet file, since it does not start as one does")
 	default:
