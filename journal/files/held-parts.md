@@ -28,4 +28,4 @@ A backup that covers a part lacks that part's acknowledgements. Several parts no
 
 ## Costs
 
-Release 0.6 would replay only one round, so it refuses an unfinished drain of 0.7. A held part on disk keeps its spool, and one in a bucket is stored under its hidden name.
+Release 0.6 would replay only one round, so it refuses an unfinished drain of 0.7. A held part on disk keeps its spool, and one in a bucket is stored under its hidden name. A tester then found that 0.6 overlooked numbered parts ([3425](../bugs/3425-old-drain-overlooks-held-parts.md)), and that emptied spaces did not work as before ([3426](../bugs/3426-emptied-space-ends-one-part-a-run.md) and [3428](../bugs/3428-drain-deletes-held-parts.md)).

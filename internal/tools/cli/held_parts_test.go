@@ -63,6 +63,15 @@ func heldParts(newFolder func(*shell) (folder string, read func() string)) func(
 				s.ok("backup", "--stop")
 				s.ok(drain...)
 			},
+			"emptied": func(s *shell, follower *process, drain []string) {
+				follower.signal(syscall.SIGTERM).exits(4)
+				s.ok("space", "empty", s.space)
+				s.fails(4, "the 12 tuples that had arrived", drain...)
+			},
+			"salvage": func(s *shell, follower *process, drain []string) {
+				follower.signal(syscall.SIGTERM).exits(4)
+				s.ok(append(drain, "--salvage")...)
+			},
 			"restore with the takes": func(s *shell, follower *process, drain []string) {
 				follower.kill()
 				s.addInstant("history")
@@ -154,6 +163,7 @@ func TestADrainGoesOnInAnInstantFromBeforeOrAfterAnEmptying(t *testing.T) {
 func TestADrainedFileIsNeitherDoubledNorReplaced(t *testing.T) {
 	t.Parallel()
 	s, drain := ownCluster(t), []string{"export", jobs, "--drain", "-o", "out.csv"}
+	s.space = "default" // It has the same ID in every cluster.
 	s.addJobs(0, 10)
 	s.ok("backup", "before")
 	s.ok(drain...)
@@ -169,6 +179,11 @@ func TestADrainedFileIsNeitherDoubledNorReplaced(t *testing.T) {
 	}
 	s.sameLines(exported(10, 20), s.readAsCSV("out.parquet"))
 
+	other := ownCluster(t)
+	other.space = s.space
+	other.addJobs(100, 101)
+	other.ok("export", jobs, "--drain", "-o", s.path("out.csv"))
+
 	s.restoreSite(1, "before")
 	s.fails(2, "would give some of them again", drain...)
 	s.restoreSite(1, "after")
@@ -176,7 +191,7 @@ func TestADrainedFileIsNeitherDoubledNorReplaced(t *testing.T) {
 	s.ok(drain...)
 	s.restoreSite(1, "after")
 	s.fails(2, "would give some of them again", drain...)
-	s.sameLines(exported(0, 10)+exported(20, 25), s.read("out.csv"))
+	s.sameLines(exported(0, 10)+exported(100, 101)+exported(20, 25), s.read("out.csv"))
 
 	require.NoError(t, os.Remove(s.path("out.csv")))
 	for range 2 {

@@ -9,6 +9,9 @@ package exporter
 //
 // Only then are the part's takes acknowledged. Until step 2, a later run repeats them into a part of its own.
 //
+// A part that waits for a backup between steps 1 and 2 is named in the record too. If its space is emptied meanwhile,
+// it is the only copy of its rows, and a later run commits it.
+//
 // A bucket has no lock, and a dead drain looks like a slow one. So a new run takes over by its first save, and the
 // earlier one fails at its next. Until then that makes only takes which the new one repeats (drain.go), and it
 // commits and acknowledges no further one. models/bucket_drain.pml checks this.
@@ -46,6 +49,8 @@ type folderRecord struct {
 	Unfinished *drainState `json:"unfinished,omitempty"`
 	// Later has those of the drains that have begun while it was held for a backup, in order.
 	Later []*drainState `json:"later,omitempty"`
+	// Held has the stored parts of those drains, by their IDs. Each has rows from its drain's saved state on.
+	Held map[string]*stagedPart `json:"held,omitempty"`
 	// Committed may still have its hidden name.
 	Committed *stagedPart `json:"committed,omitempty"`
 	// Last has the final state of the last drain from each space.
@@ -71,6 +76,28 @@ func (r *folderRecord) setDrain(id string, state *drainState) {
 	if r.Unfinished, r.Later = nil, nil; len(all) > 0 {
 		r.Unfinished, r.Later = all[0], all[1:]
 	}
+}
+
+// setHeld replaces or removes a drain's held part. The next write deletes the earlier one, unless that commits it.
+func (f *bucketFolder) setHeld(id string, part *stagedPart) {
+	if old := f.record.Held[id]; old != nil && old != part && old != f.record.Committed {
+		f.strays = append(f.strays, old.Hidden)
+	}
+	if delete(f.record.Held, id); part != nil {
+		if f.record.Held == nil {
+			f.record.Held = map[string]*stagedPart{}
+		}
+		f.record.Held[id] = part
+	}
+}
+
+func (r *folderRecord) holds(hidden string) bool {
+	for _, part := range r.Held {
+		if part.Hidden == hidden {
+			return true
+		}
+	}
+	return false
 }
 
 type stagedPart struct {
@@ -174,7 +201,7 @@ func (f *bucketFolder) findStrays(ctx context.Context) error {
 	}
 	entries, err := storage.ReadDir(ctx, f.Path)
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), stagedPrefix) {
+		if strings.HasPrefix(entry.Name(), stagedPrefix) && !f.record.holds(entry.Name()) {
 			f.strays = append(f.strays, entry.Name())
 		}
 	}
@@ -247,8 +274,12 @@ type partUpload struct {
 }
 
 func (d *bucketDrain) begin(context.Context) error { return nil }
-func (d *bucketDrain) forgetUnsaved() error        { return nil }
 func (d *bucketDrain) endRound() error             { return nil }
+
+func (d *bucketDrain) forgetUnsaved() error {
+	d.folder.setHeld(d.state.ID, nil)
+	return nil
+}
 
 // isSaveDue leaves saves to the ends of rounds, since more would make small parts.
 func (d *bucketDrain) isSaveDue(time.Time) bool { return false }
@@ -278,7 +309,7 @@ func (d *bucketDrain) addRows(batch []byte) error {
 	return d.part.rows.WriteBatch(batch)
 }
 
-// endRows frees the memory of the part's upload.
+// endRows frees the memory of the part's upload. The next write of the record names the part.
 func (d *bucketDrain) endRows() error {
 	if d.failure == nil && d.part != nil {
 		d.failure = d.stagePart()
@@ -290,6 +321,7 @@ func (d *bucketDrain) save() error {
 	if d.endRows() == nil && d.staged != nil {
 		d.staged.Name = newPartName()
 		d.folder.record.Committed, d.staged = d.staged, nil
+		d.folder.setHeld(d.state.ID, nil)
 	}
 	return d.savePlan(d.state)
 }
@@ -319,10 +351,19 @@ func (d *bucketDrain) stagePart() error {
 	}
 	d.part.Discard()
 	d.part, d.staged = nil, staged
+	if held := d.folder.record.Held[d.state.ID]; held != nil && held.Rows > staged.Rows && errors.Is(d.ending, errSpaceGone) {
+		d.folder.strays, d.staged = append(d.folder.strays, staged.Hidden), nil // This replay has not got as far.
+	} else {
+		d.folder.setHeld(d.state.ID, staged)
+	}
 	return nil
 }
 
 func (d *bucketDrain) salvage() (uint64, error) {
+	if d.endRows() == nil && d.folder.record.Held[d.state.ID] != nil {
+		d.staged = d.folder.record.Held[d.state.ID]
+		d.state.Tuples, d.state.Salvaged = d.kept.Tuples+d.staged.Rows, true
+	}
 	if err := d.save(); err != nil {
 		return 0, d.stop(err)
 	}
@@ -333,6 +374,7 @@ func (d *bucketDrain) salvage() (uint64, error) {
 // conclude follows a save of all the rows.
 func (d *bucketDrain) conclude() (uint64, error) {
 	record := &d.folder.record
+	d.folder.setHeld(d.state.ID, nil)
 	if record.setDrain(d.state.ID, nil); d.state.Tuples > 0 {
 		if record.Last == nil {
 			record.Last = map[uint64]*drainState{}

@@ -24,6 +24,9 @@ const (
 	hiddenPart = ".next"
 	// columnsFile is locked by the folder's drain, and has the names and types of its parts' columns.
 	columnsFile = ".columns"
+	// guardFolder is there while hidden parts may have numbers. Release 0.6 would not see those, and call the folder complete.
+	// It takes this for a leftover, cannot remove it since it is not empty, and stops.
+	guardFolder = "..next parts need release 0.7"
 )
 
 // diskFolder is a partFolder of this machine.
@@ -36,7 +39,20 @@ type diskFolder struct {
 	open, number int
 }
 
-func (f *diskFolder) close() { _ = f.lock.file.Close() } // lockFolder has synced it.
+func (f *diskFolder) close() {
+	if entries, err := os.ReadDir(f.Path); err == nil && len(hiddenParts(entries)) == 0 && !f.lock.isReplaced() {
+		_ = os.RemoveAll(f.Path + guardFolder) // One that stays only keeps release 0.6 out.
+	}
+	_ = f.lock.file.Close() // lockFolder has synced it.
+}
+
+func (f *diskFolder) guard() error {
+	filling := filepath.Join(f.Path+guardFolder, "guard")
+	if f.number == 0 || exists(filling) {
+		return nil
+	}
+	return cmp.Or(os.MkdirAll(filling, 0o777), syncFolder(filling), syncFolder(f.Path+guardFolder))
+}
 
 // hiddenPartName matches the hidden parts and their drains' files. One that is begun while another is open gets a number.
 var hiddenPartName = regexp.MustCompile(`^\.next(?:-([1-9]\d{0,17}))?(?:\.drain|\.drain-tuples)?$`)
@@ -73,6 +89,9 @@ func (f *diskFolder) openPart(_ context.Context, e Export) (openPart, error) {
 		return openPart{}, fmt.Errorf("%s was moved or deleted during the drain", f.lock.file.Name())
 	}
 	hidden := f.nextPart()
+	if err := f.guard(); err != nil {
+		return openPart{}, err
+	}
 	if isWholePart(hidden) {
 		return openPart{end: func(ending error) (uint64, error) { return f.publish(hidden, ending) }}, nil
 	}
@@ -137,6 +156,9 @@ func (e Export) adoptFolder(f *diskFolder, lock *drainFile) error {
 		return err
 	}
 	for _, entry := range entries {
+		if entry.Name() == guardFolder {
+			continue
+		}
 		if strings.HasPrefix(entry.Name(), "."+hiddenPart) || strings.HasPrefix(entry.Name(), "."+lastPartPrefix) { // what replaceFile leaves when it is killed
 			err = errors.Join(err, os.Remove(f.Path+entry.Name()))
 		}

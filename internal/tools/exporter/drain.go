@@ -40,6 +40,8 @@ func (u Unfinished) Unwrap() error { return u.error }
 // Flawed is the error of a drain that has ended, and whose file may lack rows.
 type Flawed struct{ error }
 
+var errCutOff = errors.New("the space was emptied or dropped before the drain ended")
+
 // destination keeps a drain's rows and its state. It is a file (filedrain.go), or a folder of a bucket (bucketdrain.go).
 type destination interface {
 	// begin prepares for a drain that is not resumed.
@@ -131,7 +133,7 @@ func (d *drain) finish(ctx context.Context) (uint64, error) {
 	}
 	count, err := d.to.salvage()
 	if err == nil && !d.state.Idle {
-		err = Flawed{fmt.Errorf("the space was emptied or dropped before the drain ended; %s has the %d tuples that had arrived", d.path, count)}
+		err = Flawed{fmt.Errorf("%w; %s has the %d tuples that had arrived", errCutOff, d.path, count)}
 	}
 	return count, err
 }

@@ -25,7 +25,7 @@ func lastPartPath(folder string, space uint64) string {
 	return filepath.Join(folder, fmt.Sprint(lastPartPrefix, space))
 }
 
-// lastDrainsPath names the file that has a text file's final states, by space.
+// lastDrainsPath names the file that has a text file's final states, one for each space of each cluster.
 func lastDrainsPath(path string) string {
 	return filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+".drained")
 }
@@ -42,12 +42,14 @@ func (d *fileDrain) keepAsLast() error {
 	case d.isParquet():
 		return nil
 	}
-	last := map[uint64]*drainState{}
+	var last []drainState
 	if err := readState(lastDrainsPath(d.path), &last); err != nil {
 		return err
 	}
-	last[d.state.Space] = &d.state
-	text, _ := json.Marshal(last) // It is plain data.
+	last = slices.DeleteFunc(last, func(s drainState) bool { // This cluster has made the takes of its origins' states.
+		return s.Space == d.state.Space && (s.Cluster == d.state.Cluster || slices.Contains(d.state.Origins, s.Cluster))
+	})
+	text, _ := json.Marshal(append(last, d.state)) // It is plain data.
 	return writeState(lastDrainsPath(d.path), text)
 }
 
@@ -86,19 +88,25 @@ func (e Export) checkLastPart(ctx context.Context, parts partFolder, cluster str
 
 // checkLastDrain does the same for a text file. That may also collect the rows of clusters which have no origin in common.
 func (d *fileDrain) checkLastDrain(ctx context.Context, cluster string) error {
-	path, all := lastDrainsPath(d.path), map[uint64]*drainState{}
+	path := lastDrainsPath(d.path)
 	if d.isParquet() || !exists(path) {
 		return nil
 	}
 	if d.file.length == 0 && !d.resumed { // The rows are no longer here.
 		return os.Remove(path)
 	}
+	var all []drainState
 	err := readState(path, &all)
-	last := all[d.Space.ID]
-	if err != nil || last == nil || last.Cluster == cluster {
-		return err
+	for _, last := range all {
+		if err == nil && last.Space == d.Space.ID && last.Cluster != cluster {
+			err = d.checkEarlierDrain(ctx, cluster, last)
+		}
 	}
-	earlier := &drain{Export: d.Export, state: *last}
+	return err
+}
+
+func (d *fileDrain) checkEarlierDrain(ctx context.Context, cluster string, last drainState) error {
+	earlier := &drain{Export: d.Export, state: last}
 	if err := earlier.askBackups(ctx); err != nil {
 		return err
 	}
@@ -110,7 +118,7 @@ func (d *fileDrain) checkLastDrain(ctx context.Context, cluster string) error {
 		return err
 	}
 	return fmt.Errorf("this cluster comes from a backup that is older than the rows in %s, and would give some of them again; "+
-		"name another file, or remove %s to mix the rows of both", d.path, path)
+		"name another file, or remove %s to mix the rows of both", d.path, lastDrainsPath(d.path))
 }
 
 // checkReplaceable refuses a file that may be the only copy of a drain's rows.

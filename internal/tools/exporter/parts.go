@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -25,6 +26,8 @@ type partRun struct {
 	filled []openPart
 	before []savedTakes
 	total  uint64
+	// isCutOff is set once a part has lost its space. The run then ends the other unfinished parts, and begins none.
+	isCutOff bool
 }
 
 func (e Export) drainParts(ctx context.Context, f Folder, parts partFolder, cluster string) (uint64, error) {
@@ -46,6 +49,9 @@ func (e Export) drainParts(ctx context.Context, f Folder, parts partFolder, clus
 		}
 		r.total += rows
 	}
+	if err == nil && r.isCutOff {
+		err = Flawed{fmt.Errorf("%w; %s has got the %d tuples that had arrived", errCutOff, f.Path, r.total)}
+	}
 	return r.total, err
 }
 
@@ -53,6 +59,9 @@ func (e Export) drainParts(ctx context.Context, f Folder, parts partFolder, clus
 func (r *partRun) fillParts(ctx context.Context) error {
 	for due := (time.Time{}); ; {
 		if !r.parts.hasUnfinished() {
+			if r.isCutOff {
+				return nil
+			}
 			if hasMore, err := r.awaitMatches(ctx, due); err != nil || !hasMore {
 				return err
 			}
@@ -121,12 +130,21 @@ func (r *partRun) publish(mostHeld int) error {
 		r.filled, r.before = r.filled[1:], p.follow(r.before)
 		_, err := p.finish(r.draining)
 		rows, err := p.end(err)
-		if r.total += rows; err != nil {
+		r.total += rows
+		flawed, _ := errors.AsType[Flawed](err)
+		switch _, isUnfinished := errors.AsType[Unfinished](err); {
+		case isUnfinished && r.folder.Follow && p.hold != nil && errors.Is(err, context.Canceled):
+			return Unfinished{errStoppedEarly}
+		case !isUnfinished && errors.Is(flawed.error, errCutOff):
+			r.isCutOff = true
+		case err != nil:
 			return err
 		}
 	}
 	return nil
 }
+
+var errStoppedEarly = errors.New("the follower was stopped while a part waited for a backup")
 
 // awaitMatches reports whether another part should be written. A follower waits for that until ctx ends.
 func (r *partRun) awaitMatches(ctx context.Context, due time.Time) (bool, error) {

@@ -99,7 +99,7 @@ func (d *drain) run(ctx context.Context) error {
 	if d.hold == nil {
 		return nil
 	}
-	return errors.Join(d.saveOrPlan(ctx), d.to.endRows())
+	return cmp.Or(d.to.endRows(), d.saveOrPlan(ctx))
 }
 
 // otherBagsWithMatches looks at all bags but the last round's. If none has a match,
