@@ -60,7 +60,7 @@ spec:
             matchLabels: {app: shardline}
       containers:
         - name: shardline
-          image: shardline:0.6.0
+          image: shardline:0.7.0
           env:
             - name: POD
               valueFrom:

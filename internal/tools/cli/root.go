@@ -16,7 +16,7 @@ import (
 )
 
 // version is the release's number, which the Python library states too.
-const version = "0.6.0"
+const version = "0.7.0"
 
 // The exit codes. docs/reference/cli.md lists them.
 const (
