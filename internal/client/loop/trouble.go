@@ -16,6 +16,9 @@ import (
 // NoteTrouble says that a call of the slot's running job has failed or waited by the cluster's fault. Any goroutine may call it.
 func (s *Slot) NoteTrouble(err error) { s.trouble.Store(&session.Trouble{Err: err, At: time.Now()}) }
 
+// HasMetTrouble reports whether a failure of a [Handler]'s run would be put down to the cluster.
+func HasMetTrouble(ctx context.Context) bool { return handlingOf(ctx).trouble(nil) != nil }
+
 // trouble returns the cluster's trouble that may explain why a run has failed with cause, or nil.
 func (h *handling) trouble(cause error) error {
 	began := h.started

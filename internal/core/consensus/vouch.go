@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -94,20 +95,35 @@ func (h *Host) KnownOlder() (count int) {
 	return count
 }
 
-// Vouch is the operator's word that this node's disk has not gone back in time.
+// Vouch is the operator's word that this node's disk has not gone back in time. The operator may be mistaken, so it stands
+// only for the voters that are missing. What the others have answered still sets the floor.
 func (h *Host) Vouch() {
 	for _, r := range h.inOrder() {
 		if !r.takesOperatorsWord() {
 			continue
 		}
 		r.advance()
-		r.floor = entryID{term: 1}
+		r.floor = cmp.Or(r.vouching, r.recheck).floorOfThoseHeard()
 		r.saveState()
 		if r.vouching != nil {
 			r.vouching = nil
 			r.begin()
 		}
 	}
+}
+
+// floorOfThoseHeard leaves out the nodes that have gone since they answered, and all if a used clone may be among them. v may be nil.
+func (v *vouching) floorOfThoseHeard() entryID {
+	floor := entryID{term: 1}
+	if v == nil || v.dispute(v.accounts()) != nil {
+		return floor
+	}
+	for _, a := range v.answers {
+		if !v.r.host.unreachable[a.node] && a.last.compare(floor) > 0 {
+			floor = a.last
+		}
+	}
+	return floor
 }
 
 func (r *replica) takesOperatorsWord() bool {

@@ -441,3 +441,30 @@ func TestAReplicaThatHasMendedEndsNoDisputeInAnotherGroup(t *testing.T) {
 	older.host.CatchUp()
 	w.write(0, 1, 100)
 }
+
+func TestVouchingKeepsWhatTheOnlyWitnessHasAnswered(t *testing.T) {
+	w := newWorld(t, 1, 5, 5, 1)
+	older, witness := w.nodes[1], w.nodes[2]
+	backup := older.backup()
+	w.isolate(w.nodes[3])
+	w.isolate(w.nodes[4])
+	w.write(0, 5, 100)
+	for _, n := range w.nodes {
+		n.cutPower()
+	}
+	w.heal()
+	older.restore(backup, true)
+	for _, n := range w.nodes[2:] {
+		n.start()
+	}
+	for range 2 { // An impatient operator says it again.
+		for _, n := range []*node{older, w.nodes[3], w.nodes[4]} {
+			w.run(3 * time.Second)
+			n.host.Vouch()
+		}
+	}
+	w.run(3 * time.Second)
+	witness.host.Vouch()
+	w.until("the repair", 10*time.Second, w.settled)
+	require.Equal(t, 5, older.machines[0].count)
+}

@@ -1,10 +1,14 @@
 package cli_test
 
 import (
+	"errors"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/client/gate"
 )
 
 func TestCaptures(t *testing.T) {
@@ -14,6 +18,9 @@ func TestCaptures(t *testing.T) {
 		"a save just before a stop is dropped":              saveBeforeAStop(`printf half > half; shardline save half`),
 		"so is a restart file":                              saveBeforeAStop(`printf half > new; mv new state`, "--state-file", "state"),
 		"a cloud without notice leaves the grace unlimited": graceStaysUnlimited,
+		"but not if a later write has begun":                laterWriteTakesNothingBack,
+		"nor after the cluster's trouble":                   troubleTakesNothingBack,
+		"a program that reads a pipe may save":              programBehindAFullPipeSaves,
 		"no save behind a filter":                           noSaveBehindAFilter,
 		"a state's link does not lead out":                  linkDoesNotLeadOut,
 	})
@@ -40,7 +47,7 @@ func failureTakesBackAWrite(s *shell) {
 }
 
 func noSaveBehindAFilter(s *shell) {
-	const save = `printf "$1" > state; until pgrep -s 0 -x "$2" > /dev/null; do sleep 0.05; done; shardline save state`
+	const save = `printf "$1" > state; until pgrep -s 0 -r S -x "$2" > /dev/null; do sleep 0.05; done; shardline save state`
 	s.add("a")
 	step := s.write("step.sh", save)
 	for _, script := range []string{
@@ -51,9 +58,11 @@ func noSaveBehindAFilter(s *shell) {
 		worker.exits(0)
 		require.NotContains(s, worker.stderr.String(), "filter")
 	}
-	worker := s.start("work", jobs, "--limit", "1", "--signal-grace", "0", "--", s.script(`sh `+step+` filtered sed | sed s/a/b/; exit 1`))
-	worker.exits(0)
-	require.Contains(s, worker.stderr.String(), "through a filter")
+	for _, filter := range []string{"sed s/a/b/", "{ sed s/a/b/; true; }"} {
+		worker := s.start("work", jobs, "--limit", "1", "--tries", "9", "--signal-grace", "0", "--", s.script(`sh `+step+` filtered sed | `+filter+`; exit 1`))
+		worker.exits(0)
+		require.Contains(s, worker.stderr.String(), "through a filter")
+	}
 	s.resumesFrom("tee")
 }
 
@@ -85,4 +94,32 @@ func graceStaysUnlimited(s *shell) {
 		for step in 1 2 3; do echo $step > state; shardline save --wait state; sleep 0.1; done`))
 	s.awaitFile("started")
 	require.Contains(s, worker.signal(syscall.SIGUSR1).exits(0), "1 job finished")
+}
+
+// twoVersions waits until a renamed version and then one in place are stored.
+const twoVersions = `stored() { until shardline held '("job", ?int, ?string)' --json | grep -q "\"size\":$1"; do sleep 0.05; done; }
+	printf 1 > new; mv new state; stored 1; printf 22 > state; stored 2; `
+
+func laterWriteTakesNothingBack(s *shell) {
+	s.add("a")
+	s.ok("work", jobs, "--limit", "1", "--signal-grace", "0", "--state-file", "state", "--", s.script(twoVersions+`printf 333 > state; exit 1`))
+	s.resumesFrom("22")
+}
+
+func troubleTakesNothingBack(s *shell) {
+	s.add("a")
+	worker := s.start("work", jobs, "--limit", "1", "--signal-grace", "0", "--state-file", "state", "--", s.script(twoVersions+
+		`cd "$SHARDLINE_START_DIR"; echo "$SHARDLINE_GATE" > new; mv new gate; until [ -e go ]; do sleep 0.05; done; exit 1`))
+	s.awaitFile("gate")
+	gate.NewClient(strings.TrimSpace(s.read("gate"))).TellOfTrouble(errors.New("the space has reached its quota"))
+	s.write("go", "")
+	worker.exits(0)
+	s.resumesFrom("22")
+}
+
+func programBehindAFullPipeSaves(s *shell) {
+	s.add("a")
+	s.ok("work", jobs, "--limit", "1", "--signal-grace", "0", "--", s.script(`yes | sleep 3600 &
+		until pgrep -s 0 -r S -x yes > /dev/null; do sleep 0.05; done; printf fed > state; shardline save state; exit 1`))
+	s.resumesFrom("fed")
 }

@@ -50,10 +50,10 @@ func (c *captures) keepWhole(state progress.State) {
 	c.last = &state
 }
 
-// takeBack saves the version before the last write in place, if there is one.
+// takeBack saves the version before the last write in place, if there is one. Like the failure, that is dropped if the worker is stopped within the grace.
 func (c *captures) takeBack() {
 	if c.before != nil {
-		_ = c.run.Save(c.before.Share()) // It is refused only if the claim has ended.
+		_ = c.run.Save(c.before.Share().Held()) // It is refused only if the claim has ended.
 	}
 }
 

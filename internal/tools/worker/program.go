@@ -100,7 +100,7 @@ func (w *worker) run(working context.Context) (made []shardline.Tuple, err error
 	err = cmd.Wait()
 	hasBackground := err == nil && !w.awaitOutput(ctx, outputEnded)
 	stopPolling()
-	_ = reader.Close()
+	stdout.close()
 	<-outputEnded
 	outsideStop := itsWitness.Dismiss()
 	// A program that traps a signal may exit with any code, so what it printed counts only if nobody has stopped it.
@@ -112,7 +112,7 @@ func (w *worker) run(working context.Context) (made []shardline.Tuple, err error
 		s.inLoop.Load().Defer()
 	}
 	if err != nil || stop != nil || outsideStop != "" || hasBackground {
-		w.endCutShort(state, started, cmd.ProcessState, runEnd{stop != nil, outsideStop != "", hasBackground})
+		w.endCutShort(state, started, cmd.ProcessState, runEnd{stop != nil, outsideStop != "", hasBackground, loop.HasMetTrouble(working)})
 	} else {
 		started.End(false)
 	}

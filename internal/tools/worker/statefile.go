@@ -159,7 +159,7 @@ func (p *programState) poll(isUndisturbed func() bool) (stop func()) {
 }
 
 // runEnd says why a run is over without a result.
-type runEnd struct{ wasAsked, wasSignalledByStranger, hasBackground bool }
+type runEnd struct{ wasAsked, wasSignalledByStranger, hasBackground, hasMetTrouble bool }
 
 // endCutShort ends the session of a program whose job is not finished, and saves the restart file that it leaves.
 // A write in place counts only if its writer has left as it was asked to, or by its own choice.
@@ -177,7 +177,8 @@ func (w *worker) endCutShort(p *programState, started *process.Session, ending *
 	if p.file.LookLast(inOrder && end.wasAsked && haveLeft); !p.file.Exists() {
 		p.log("the program has not written it in the folder in which it was started")
 	}
-	if !end.wasAsked && !end.wasSignalledByStranger && !inOrder && !ending.Success() {
+	hasFailedByItself := !end.wasAsked && !end.wasSignalledByStranger && !end.hasMetTrouble && !inOrder && !ending.Success()
+	if hasFailedByItself && !p.file.HasChanged() { // A job that has begun another write has got past the last.
 		p.captures.takeBack()
 	}
 }

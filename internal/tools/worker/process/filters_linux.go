@@ -5,12 +5,15 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
 // HasFilter reports whether a program passes its output to this pipe through a filter such as sed, which may hold some of it back.
 //
-// A filter reads a pipe that another process still writes. A loop of the shell, or xargs, does so too, but has children and leaves
-// the printing to them. And tee passes everything on at once.
+// A filter reads a pipe that another process still writes, and keeps up with it. A program that is fed its input leaves a backlog instead.
+// A loop of the shell, or xargs, has children and leaves the printing to them. Those share its input, and are filters only while they
+// wait for that. And tee passes everything on at once.
 func HasFilter(program int, output *os.File) bool {
 	type stage struct {
 		pid     int
@@ -35,7 +38,8 @@ func HasFilter(program int, output *os.File) bool {
 		for _, s := range stages {
 			isFed := strings.HasPrefix(s.in, "pipe:") && slices.ContainsFunc(stages, func(other stage) bool { return other.out == s.in })
 			switch {
-			case s.out != outputs[i] || !isFed || !s.isHead || s.hasChildren || slices.Contains(outputs, s.in):
+			case s.out != outputs[i] || !isFed || s.hasChildren || slices.Contains(outputs, s.in):
+			case !s.isHead && !awaitsInput(s.pid) || hasBacklog(s.pid):
 			case statOf(s.pid).Comm == "tee":
 				outputs = append(outputs, s.in)
 			default:
@@ -49,4 +53,22 @@ func HasFilter(program int, output *os.File) bool {
 func descriptorOf(process string, number uintptr) string {
 	target, _ := os.Readlink("/proc/" + process + "/fd/" + strconv.Itoa(int(number))) // The process may be gone.
 	return target
+}
+
+// awaitsInput reports whether a process is blocked in a read of its standard input.
+func awaitsInput(pid int) bool {
+	call, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/syscall") // The process may be gone.
+	return strings.HasPrefix(string(call), strconv.Itoa(unix.SYS_READ)+" 0x0 ")
+}
+
+// hasBacklog reports whether the pipe that is a process's standard input is over half full.
+func hasBacklog(pid int) bool {
+	pipe, err := unix.Open("/proc/"+strconv.Itoa(pid)+"/fd/0", unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = unix.Close(pipe) }() // Nothing was read.
+	unread, _ := unix.IoctlGetInt(pipe, unix.TIOCINQ)
+	size, _ := unix.FcntlInt(uintptr(pipe), unix.F_GETPIPE_SZ, 0)
+	return unread > size/2
 }

@@ -124,6 +124,12 @@ func (f *File) Exists() bool {
 	return err == nil || f.handled.info != nil
 }
 
+// HasChanged reports whether the file differs from the last version that was captured or refused. It must not overlap Poll.
+func (f *File) HasChanged() bool {
+	info, _ := os.Stat(f.path()) // It may be gone.
+	return !f.handled.is(version{info, f.watch.history()})
+}
+
 // Poll captures versions in the background, until stop has returned. IsUndisturbed reports whether the program still runs, and no stranger has signalled it.
 func (f *File) Poll(isUndisturbed func() bool) (stop func()) {
 	stopped := make(chan struct{})
