@@ -97,7 +97,7 @@ func TestAWorkerCannotActAsAPeer(t *testing.T) {
 	noCertificate := f.tls.Clone()
 	noCertificate.NextProtos = []string{auth.PeerProtocol}
 
-	require.Equal(t, `{"version":1,"addr":"`+f.Addrs()[0]+`","supports":6}`, answer(peerOf(f.folder)))
+	require.Equal(t, `{"version":1,"addr":"`+f.Addrs()[0]+`","supports":7}`, answer(peerOf(f.folder)))
 	require.Contains(t, answer(nil), "needs TLS")
 	require.Contains(t, answer(f.tls), "a node's certificate")
 	require.Equal(t, "hung up", answer(noCertificate))
