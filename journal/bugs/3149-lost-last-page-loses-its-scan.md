@@ -5,4 +5,4 @@
 - **Cause.** A view was dropped 10 s after its last page.
 - **Fix.** It keeps its usual ten minutes. Views that are served still go first when room is short, and no move waits for them.
 - **Test.** `leader.TestTheLastPageOfAScanCanBeAskedForAgainAfterMinutes`.
-- **Cost.** For that long, the shard copies the tuples of a finished scan that are replaced.
+- **Cost.** For that long, the shard copies the tuples of a finished scan that are replaced. So only the latest 16 of a bag stay: see [3381](3381-finished-scans-slow-updates.md).

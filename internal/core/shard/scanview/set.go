@@ -54,7 +54,7 @@ func (s *Set) Open(name command.ViewName, replacements uint64, isLogged bool) {
 
 func (s *Set) add(v *View, serial uint64) {
 	v.set, v.Pattern, v.saved.serial = s, tuple.MustParsePattern([]byte(v.Name.Pattern)), serial
-	filing := v.filing()
+	filing := v.Filing()
 	s.lastSerial, s.byName[v.Name], s.byFiling[filing] = serial, v, append(s.byFiling[filing], v)
 	v.charge(EntryBytes + 2*len(v.Name.Pattern))
 }
@@ -66,7 +66,7 @@ func (s *Set) Drop(name command.ViewName) {
 		return
 	}
 	delete(s.byName, name)
-	filing := v.filing()
+	filing := v.Filing()
 	if s.byFiling[filing] = slices.DeleteFunc(s.byFiling[filing], func(other *View) bool { return other == v }); len(s.byFiling[filing]) == 0 {
 		delete(s.byFiling, filing)
 	}

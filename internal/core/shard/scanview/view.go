@@ -72,8 +72,8 @@ func (v *View) admits(bag store.BagKey) bool {
 	return bag.Space() == v.Name.Space && bag.Area() == v.Name.Area && v.Pattern.Admits(bag.Signature())
 }
 
-// filing is the plain bag of the view's pattern, or "" if that has several.
-func (v *View) filing() store.BagKey { return store.OnlyBag(v.Name.Space, wire.Waiting, v.Pattern) }
+// Filing is the plain bag of the view's pattern, or "" if that has several.
+func (v *View) Filing() store.BagKey { return store.OnlyBag(v.Name.Space, wire.Waiting, v.Pattern) }
 
 func (v *View) noteTail(bag store.BagKey, first uint64) (isNew bool) {
 	if isNew = v.Tails.Note(bag, first); isNew {

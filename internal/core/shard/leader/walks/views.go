@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/shard/scanview"
+	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -19,7 +20,9 @@ import (
 
 const (
 	// A view lasts for viewIdle after its latest page, even the last, whose reply may be lost. Those that are served go first if room is short.
-	viewIdle       = 10 * time.Minute
+	viewIdle = 10 * time.Minute
+	// A served view counts as finished after viewLinger.
+	viewLinger     = 10 * time.Second
 	viewSweepEvery = 100 * time.Millisecond
 	// A node's views may take this part of its memory. Then moves wait for up to moveHold in all, and updates, which never wait, may add half as much again.
 	viewsShare, moveHold = 8, 20 * time.Second
@@ -31,6 +34,9 @@ const (
 
 // mostViews bounds one shard's views.
 var mostViews = threshold.Of(4096, 8)
+
+// mostFinishedViews bounds the finished views of one bag, since each costs every update and move there a copy.
+var mostFinishedViews = threshold.Of(16, 2)
 
 type views struct {
 	byName map[command.ViewName]*view
@@ -251,8 +257,30 @@ func (l *Leader) surplusView() *view {
 func (l *Leader) limitViews() {
 	if l.host.viewBytes > l.viewRoom() {
 		l.dropViews((*view).isServed)
-		if l.host.viewBytes > l.viewRoom()+l.viewRoom()/2 {
-			if v := l.viewToDrop(); v != nil {
+		for l.host.viewBytes > l.viewRoom()+l.viewRoom()/2 {
+			v := l.viewToDrop()
+			if v == nil {
+				return
+			}
+			if l.dropView(v); !l.isAbandoned(v) { // A sweep ends only one scan that is being read.
+				return
+			}
+		}
+	}
+}
+
+// limitFinishedViews keeps the latest finished views of each bag. A space's patterns that span bags count as one bag.
+func (l *Leader) limitFinishedViews() {
+	type source struct {
+		space uint64
+		bag   store.BagKey
+	}
+	finished := map[source]int{}
+	for place := l.views.byUse.Back(); place != nil; {
+		v := place.Value.(*view)
+		if place = place.Prev(); v.isServed() && l.Now()-v.readAt > viewLinger {
+			from := source{v.Name.Space, v.Filing()}
+			if finished[from]++; finished[from] > mostFinishedViews {
 				l.dropView(v)
 			}
 		}
@@ -312,6 +340,7 @@ func (l *Leader) tickViews() {
 		return l.Now()-v.readAt > viewIdle || l.Machine.Dropped(v.Name.Space) ||
 			v.IsLogged && v.HasCopies() && l.OutOfRoom(l.Shard)
 	})
+	l.limitFinishedViews()
 	l.limitViews()
 	if len(s.heldMoves) > 0 {
 		for place := s.byUse.Front(); place != nil; place = place.Next() {
