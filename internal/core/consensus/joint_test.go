@@ -92,3 +92,23 @@ func TestAJointMembershipEndsWithTheRemovalOfEitherOfItsTwo(t *testing.T) {
 		require.Len(t, status.Members, 3)
 	}
 }
+
+func TestASuccessorIsKeptForTheSakeOfUnsoundVotersOnlyIfItIsSound(t *testing.T) {
+	w := joinedWorld(t)
+	leader, successor := w.nodes[0], w.nodes[3]
+	r := leader.host.replicas[0]
+	reportStuck := func(n *node) {
+		member, _ := r.members.On(n.id)
+		r.leadership.follower(member.ID).stuckUntil = leader.host.ticks + recoveryTicks
+	}
+	reportStuck(w.nodes[1])
+	reportStuck(w.nodes[2])
+	require.ErrorIs(t, leader.host.Remove(0, successor.id), ErrUnsafe)
+	reportStuck(successor)
+	require.ErrorIs(t, leader.host.Remove(0, w.nodes[2].id), ErrUnsafe)
+	require.NoError(t, leader.host.Remove(0, successor.id))
+	leader.flush()
+	w.run(time.Second)
+	status, _ := leader.host.Status(0)
+	require.False(t, status.Joint())
+}
