@@ -2,7 +2,9 @@ package machine
 
 import (
 	"math"
+	"slices"
 
+	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
 )
 
@@ -18,10 +20,15 @@ const (
 	LeastNoted = NoteBudget / triedNoteCost
 )
 
-// NoteLoad is the most notes of either kind that a bag may have.
-type NoteLoad struct{ tried, untried int }
+// NoteLoad is the most notes of either kind that a bag may have. It holds until the next entry is applied.
+type NoteLoad struct {
+	tried, untried int
+	// seqs are the numbers of the bag's tuples with notes, unless those may be anywhere.
+	seqs        []uint64
+	areAnywhere bool
+}
 
-// NoteLoadOf goes by the counts of the bag's bucket, and reads no note.
+// NoteLoadOf goes by the counts of the bag's bucket and by the index of notes, and reads no note.
 func (m *Machine) NoteLoadOf(bag store.BagKey) NoteLoad {
 	if !m.HasNotesIn(bag.Space()) {
 		return NoteLoad{}
@@ -29,7 +36,28 @@ func (m *Machine) NoteLoadOf(bag store.BagKey) NoteLoad {
 	bucket := bucketOf(bag)
 	noted := int(m.ledger.noted.Get(bucket))
 	untried := min(noted, int(m.ledger.untried.Get(bucket)))
-	return NoteLoad{noted - untried, untried}
+	return NoteLoad{noted - untried, untried, m.notes.seqs[bag], m.hasUnindexedNotes(bag)}
+}
+
+// CountIn is how many of a span's count tuples may have a note.
+func (n NoteLoad) CountIn(span command.Span, count int) int {
+	if n.areAnywhere {
+		return count
+	}
+	first, _ := slices.BinarySearch(n.seqs, span.First)
+	noted, _ := slices.BinarySearch(n.seqs[first:], span.End)
+	return noted
+}
+
+// Reach bounds the end and the count of a span that begins at first or later, so that it has at most so many notes.
+func (n NoteLoad) Reach(first uint64, noted int) (end uint64, count int) {
+	if n.areAnywhere {
+		return math.MaxUint64, noted
+	}
+	if i, _ := slices.BinarySearch(n.seqs, first); noted < len(n.seqs)-i {
+		return n.seqs[i+noted], math.MaxInt
+	}
+	return math.MaxUint64, math.MaxInt
 }
 
 // Cost is the most that the notes of so many of the bag's tuples can cost.

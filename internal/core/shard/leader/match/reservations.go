@@ -38,6 +38,8 @@ type Reservation struct {
 	lone  [1]command.Span
 	pick  command.Pick
 	count int
+	// plain is how many of the tuples are known to have no note.
+	plain int
 	// bytes includes bytesBefore, which are those of the same batch in earlier bags.
 	bytes, bytesBefore int
 	// want is how many tuples its taker asked for.
@@ -91,8 +93,11 @@ func (l *Leader) reserve(g *group, held *Reservation, want int, budget *int) *Re
 		if at == nil || held != nil && at.Bag != held.bag {
 			break
 		}
+		var notes machine.NoteLoad
+		notesLeft := math.MaxInt
 		if want > machine.LeastNoted {
-			if want = min(want, l.Machine.NoteLoadOf(at.Bag).Most(machine.NoteBudget)); held.size() >= want {
+			notes = l.Machine.NoteLoadOf(at.Bag)
+			if notesLeft = notes.Most(machine.NoteBudget) - held.noted(); notesLeft <= 0 {
 				break
 			}
 		}
@@ -109,7 +114,14 @@ func (l *Leader) reserve(g *group, held *Reservation, want int, budget *int) *Re
 			at.ReturnedFrom = max(at.From, at.ReturnedFrom, returned.First)
 			from, until = &at.ReturnedFrom, returned.End
 		}
-		span, count, bytes, done := l.nextFree(g, at.Bag, from, until, most, limits.BatchBytes-held.weight(), budget)
+		end, reach := notes.Reach(*from, notesLeft)
+		span, count, bytes, done := l.nextFree(g, at.Bag, from, min(until, end), min(most, reach), limits.BatchBytes-held.weight(), budget)
+		if count > 1 && span.End > end { // Gaps have let it pass the notes that it has room for.
+			end, _ = notes.Reach(span.First, notesLeft)
+			span.End = min(span.End, end)
+			count, bytes = l.Store.Measure(at.Bag, span.First, span.End)
+			*from = span.End
+		}
 		if count > 0 {
 			if held == nil {
 				held = &Reservation{group: g, bag: at.Bag, tail: l.Store.Bag(at.Bag).Tail}
@@ -119,7 +131,9 @@ func (l *Leader) reserve(g *group, held *Reservation, want int, budget *int) *Re
 				held.spans, held.fallback = held.lone[:0], at.From
 			}
 			held.spans, held.count, held.bytes = append(held.spans, span), held.count+count, held.bytes+bytes
-			held.want = want
+			if held.want = want; want > machine.LeastNoted {
+				held.plain += count - notes.CountIn(span, count)
+			}
 			l.reservations.add(at.Bag, span, count)
 		}
 		if done && !isReturned {
@@ -134,6 +148,14 @@ func (r *Reservation) size() int {
 		return 0
 	}
 	return r.count
+}
+
+// noted is how many of the tuples may have a note.
+func (r *Reservation) noted() int {
+	if r == nil {
+		return 0
+	}
+	return r.count - r.plain
 }
 
 func (r *Reservation) weight() int {

@@ -39,7 +39,7 @@ type Step struct {
 	before []byte
 	count  uint32
 	bytes  int
-	// noteCost is that of all the picked tuples. inLast of them are from the last bag, which has these notes.
+	// noteCost is that of all the picked tuples. inLast of them are from the last bag and may have a note. notes are the current bag's.
 	noteCost, inLast int
 	notes            machine.NoteLoad
 	notesOf          func(store.BagKey) machine.NoteLoad
@@ -105,6 +105,7 @@ func (s *Step) pick() {
 		if s.entered != s.at.Bag {
 			s.entered, s.tail = s.at.Bag, math.MaxUint64
 		}
+		s.notes = s.notesOf(s.at.Bag)
 		s.find(s.add)
 		if s.tail == math.MaxUint64 && !s.reader.Waiting() { // The bag is in memory now.
 			s.tail = s.shard.Bag(s.at.Bag).Tail
@@ -122,9 +123,11 @@ func (s *Step) add(seq uint64, match []byte) bool {
 	}
 	if s.count == 0 || s.picked[len(s.picked)-1].bag != s.at.Bag {
 		s.picked, s.bytes = append(s.picked, pickedSpans{bag: s.at.Bag}), s.bytes+len(s.at.Bag)
-		s.notes, s.inLast = s.notesOf(s.at.Bag), 0
+		s.inLast = 0
 	}
-	s.noteCost, s.inLast = s.noteCost+s.notes.Cost(s.inLast+1)-s.notes.Cost(s.inLast), s.inLast+1
+	if s.notes.CountIn(command.Span{First: seq, End: seq + 1}, 1) > 0 {
+		s.noteCost, s.inLast = s.noteCost+s.notes.Cost(s.inLast+1)-s.notes.Cost(s.inLast), s.inLast+1
+	}
 	if p := &s.picked[len(s.picked)-1]; len(p.spans) > 0 && p.spans[len(p.spans)-1].End == seq {
 		p.spans[len(p.spans)-1].End++
 	} else {

@@ -1,0 +1,8 @@
+# 3383. 600 retried jobs make a whole bag's cancel 20 to 40 times slower
+
+- **Found by.** The tester of the fixes to the servers.
+- **How it showed.** A cancel of 4 million jobs took 8 s, against 0.3 s.
+- **Cause.** The fix of [3163](3163-cancel-of-small-saves-stalls.md) assumed that all of a bucket's notes lie in every batch.
+- **Fix.** A pick asks the index of notes which of its tuples have one, and is charged only for those (`machine/note_load.go`).
+- **Test.** `leader.TestOnlyTheBatchesThatHaveNotesAreSmall`.
+- **What is left.** The index lacks the notes from before a restart, those that a run of members shares, and any past 65,536. While a bucket has such notes, its batches are as small as before.
