@@ -35,7 +35,7 @@ func (c *Client) Put(ctx context.Context, r io.Reader) (ref string, err error) {
 // Put is [Client.Put] for a result. The value appears when the claim is finished, and is
 // discarded if the claim ends in any other way. A [Handler] gets its claim from [ClaimOf].
 func (c *Claim) Put(ctx context.Context, r io.Reader) (ref string, err error) {
-	c.job.Flush(ctx) // An earlier save that came later would keep the value.
+	c.job.FlushForPut(ctx) // An earlier save that came later would keep the value.
 	return textOfRef(values.Client{Session: c.job.Terms.Session}.Put(ctx, c.job.Terms.Space, new(c.job.ID), r))
 }
 

@@ -17,7 +17,7 @@ Only a job's youngest claim could save, and a further copy could end its oldest.
 | An overtaken run goes on without saves | `save --wait` has no true answer then, and at a notice the run loses everything. |
 | **The first to save wins** | Chosen. Alone it leaves a slow machine its job, since a timer rings there as often as anywhere. |
 
-Two rules in the client keep a healthy holder from being overtaken for nothing. A copy's first state waits for its second, since it is often what was loaded, with a new date. And a run that has succeeded sends no more.
+Two rules in the client keep a healthy holder from being overtaken for nothing. A copy's first state is [tentative](../bugs/3440-promoted-copy-keeps-its-first-save.md), since it is often what was loaded, with a new date. And a run that has succeeded sends no more.
 
 ## Slow machines
 
@@ -27,7 +27,7 @@ This is still a guess, and costs a healthy job one start and one fetch each time
 
 ## A bad job on a hung machine
 
-A hung holder with a bad job looks just like a long, healthy one beside a machine that cannot run it, as for lack of memory. The review counted copies' failures as tries, which parks the healthy job within five quick failures. Here the holder is given up after seven failed copies, at the cost of one try, and the doubling waits go with the job. So a healthy job soon gets a run that is long enough, and a bad one is judged by ordinary runs. Workers that have finished nothing need twelve. Without them, a campaign whose only healthy worker is new would never end.
+A hung holder with a bad job looks just like a long, healthy one beside a machine that cannot run it, as for lack of memory. The review counted copies' failures as tries, which parks the healthy job within five quick failures. Here the holder is given up after seven failed copies, at the cost of [at most one try](../bugs/3447-failed-copies-park-a-healthy-job.md), and the doubling waits go with the job. So a healthy job soon gets a run that is long enough, and a bad one is judged by ordinary runs. Workers that have finished nothing need twelve. Without them, a campaign whose only healthy worker is new would never end.
 
 ## The model of campaigns
 

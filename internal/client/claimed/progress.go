@@ -18,10 +18,17 @@ func (c *Job) Progress(start progress.Start) *progress.Run {
 	return c.Terms.Saver.Run(c.run(), start)
 }
 
-// Flush sends the job's newest state, and waits for that. It precedes a put, and every ending but a finish.
+// Flush sends the job's newest state, and waits for that. It precedes every ending but a finish.
 func (c *Job) Flush(ctx context.Context) {
 	if run := c.Terms.Saver.Find(c.run()); run != nil {
 		_ = run.Flush(ctx) // A refusal has been logged, and the ending meets any other error itself.
+	}
+}
+
+// FlushForPut is Flush before a put.
+func (c *Job) FlushForPut(ctx context.Context) {
+	if run := c.Terms.Saver.Find(c.run()); run != nil {
+		_ = run.FlushForPut(ctx) // A refusal has been logged, and the put meets any other error itself.
 	}
 }
 

@@ -53,3 +53,13 @@ func TestAJobThatSavesAllTheTimeGetsStatesThroughTheGrace(t *testing.T) {
 		require.Equal(t, "last", c.storedText())
 	})
 }
+
+func TestAJobIsHandedOnWithAStateThatHasOnlyWaitedOutTheGrace(t *testing.T) {
+	inBubble(t, func(t *testing.T, c *fakeCluster) {
+		isHandedOn := false
+		r := c.begin(1, Start{SignalGrace: grace, Unstopped: t.Context(), HandOn: func() { isHandedOn = true }})
+		c.with(func() { c.handOn = []uint32{0} })
+		require.NoError(t, r.SaveAndWait(t.Context(), heldText("slow")))
+		require.True(t, isHandedOn)
+	})
+}

@@ -43,11 +43,13 @@ type Run struct {
 	refusal               error
 	// hurried is the serial of the last save that does not wait for the pace, and parting that of the first after the notice.
 	hurried, parting uint64
+	// insisted is that of the last save which must be stored even if it is a copy's first.
+	insisted uint64
 	// lead is added to the serials that are sent. Only the save that is on its way uses it.
 	lead uint64
 	// hasSucceeded is set once the run only waits for its finish, and isRelieved once it has been asked to hand its job on.
 	hasSucceeded, isRelieved bool
-	// shadowings counts the saves that a second copy of the job has kept from being stored, which happens only before cluster version 7.
+	// shadowings counts the saves that the job's other run has kept from being stored.
 	shadowings int
 	// unread is why the state from which the run starts could not be fetched.
 	unread error
@@ -67,8 +69,11 @@ type draft struct {
 	// after is how long this run had lasted.
 	after     time.Duration
 	heldUntil time.Time
-	// isFirst is set if the run has made none before, and isFresh if it has left within freshFor.
+	// isFirst is set if the run has made none before, and isFresh if it has left within freshFor of being admitted.
 	isFirst, isFresh bool
+	// isTentative is how it was last sent, and notBefore when it is sent again if that was refused.
+	isTentative bool
+	notBefore   time.Duration
 	// value is set once a large state has been put.
 	value *wire.Value
 	// hasLostValue is set once that has gone before its save, as it can in an outage. It is put once more.
@@ -123,7 +128,7 @@ func (r *Run) SaveAndWait(ctx context.Context, state State) error {
 	return r.await(ctx, serial, false)
 }
 
-// Flush waits until the newest state is stored or refused, or has turned out to be shadowed by a second copy.
+// Flush waits until the newest state is stored or refused, or has turned out to be shadowed by the job's other run.
 func (r *Run) Flush(ctx context.Context) error {
 	r.isFlushed.Store(true)
 	r.saver.mu.Lock()
@@ -132,6 +137,14 @@ func (r *Run) Flush(ctx context.Context) error {
 	r.hurry()
 	r.saver.mu.Unlock()
 	return r.await(ctx, serial, true)
+}
+
+// FlushForPut is Flush for a run that is about to put a value, which a state that came later would keep. It also stores a copy's first state.
+func (r *Run) FlushForPut(ctx context.Context) error {
+	r.saver.mu.Lock()
+	r.insisted = r.made
+	r.saver.mu.Unlock()
+	return r.Flush(ctx)
 }
 
 func (r *Run) save(state State, isHurried bool) (serial uint64, err error) {
@@ -160,7 +173,7 @@ func (r *Run) save(state State, isHurried bool) (serial uint64, err error) {
 		r.parting, isHurried = r.made, true
 	}
 	if isHurried || r.isRelieved {
-		r.hurried = r.made
+		r.hurried, r.insisted = r.made, r.made
 	}
 	r.offer(d)
 	return r.made, nil
@@ -208,10 +221,24 @@ func (r *Run) NoteSuccess() {
 	r.saver.schedule(r)
 }
 
-// isKeptBack reports whether the waiting state is better not sent, unless somebody asks. A copy's first may be only what it has loaded,
-// with a new date, and would stop a run that is further on. And a save could cost a run that has succeeded its claim, if its copy has saved.
-func (r *Run) isKeptBack() bool {
-	return (r.hasSucceeded || r.start.IsCopy && r.waiting.isFirst) && !r.isHurried()
+// isKeptBack reports whether the waiting state is better not sent, unless somebody asks.
+// A save could cost a run that has succeeded its claim, if its copy has saved.
+func (r *Run) isKeptBack() bool { return r.hasSucceeded && !r.isHurried() }
+
+// putOff takes back a tentative state that the job's first run has shadowed, and reports false if a newer one waits.
+// It is offered again after doubling waits, since that run may end.
+func (r *Run) putOff(d *draft, now time.Duration) bool {
+	if r.waiting == nil && len(r.held) == 0 && r.insisted != d.serial {
+		r.shadowings++
+	}
+	if r.hurried == d.serial && r.insisted != d.serial {
+		r.hurried = 0
+	}
+	if r.waiting != nil {
+		return false
+	}
+	r.waiting, d.notBefore = d, now+min(max(time.Since(r.start.At)-d.after, retryPause), r.pacer.limit(longestPeriod))
+	return true
 }
 
 // noteShadowed leaves the job to its second copy if the worker is leaving. The run could otherwise keep its machine until the job ends.
@@ -226,7 +253,9 @@ func (r *Run) noteShadowed(serial uint64) {
 func (r *Run) beginSending(now time.Duration) *draft {
 	d := r.waiting
 	if r.waiting, r.sending, r.pacer.sentAt = nil, d, now; d != nil {
-		d.isFresh = time.Since(r.start.At)-d.after < freshFor
+		d.isFresh = time.Since(r.start.At)-d.after < freshFor || time.Since(d.heldUntil) < freshFor
+		// A copy's first state may be only what it has loaded, with a new date, and must not stop a run that is further on.
+		d.isTentative = r.start.IsCopy && d.isFirst && r.insisted != d.serial
 	}
 	return d
 }
@@ -240,10 +269,11 @@ func (r *Run) isHurried() bool { return r.hurried > max(r.stored, r.refused) }
 
 // due returns when the waiting state may leave.
 func (r *Run) due() time.Duration {
-	if r.isHurried() {
+	// A state that was put off is not hurried for a newer one that is still held.
+	if r.isHurried() && (r.waiting.notBefore == 0 || r.hurried == r.waiting.serial) {
 		return r.retryAt
 	}
-	return max(r.retryAt, r.pacer.due(r.waiting.size))
+	return max(r.retryAt, r.waiting.notBefore, r.pacer.due(r.waiting.size))
 }
 
 // linger returns how long the node may keep a small state that leaves now. Most of a save's cost is its round of consensus, which it then shares.

@@ -22,7 +22,7 @@ import (
 const (
 	// retryPause follows a save that the cluster could not take yet.
 	retryPause = 500 * time.Millisecond
-	// freshFor is how long a state may have waited, if its job is to be handed on with it.
+	// freshFor is how long a state may have waited beyond the signal grace, if its job is to be handed on with it.
 	freshFor = time.Second
 	// warnEvery is how often refusals are logged.
 	warnEvery = time.Minute
@@ -286,7 +286,7 @@ func (s *Saver) send(runs []*Run, linger time.Duration) {
 	for i, r := range runs {
 		d := r.sending
 		r.start.Meter.Sent(d.after)
-		saves[i] = wire.Save{Claim: r.claim.ID.Secret, Serial: d.serial + r.lead, RanMillis: d.ranMillis, Value: d.value}
+		saves[i] = wire.Save{Claim: r.claim.ID.Secret, Serial: d.serial + r.lead, RanMillis: d.ranMillis, Value: d.value, IsTentative: d.isTentative}
 		if d.value == nil {
 			saves[i].State = d.data
 		}
@@ -313,6 +313,10 @@ func (s *Saver) hear(runs []*Run, errs []error, handOn []uint32) {
 		case isLow && low.Stored < math.MaxInt64: // Another process has saved under this claim.
 			if r.lead = low.Stored + 1 - d.serial; r.waiting == nil {
 				r.waiting, d = d, nil
+			}
+		case errcode.Is(err, errcode.Shadowed) && d.isTentative:
+			if r.putOff(d, now) {
+				d = nil
 			}
 		case errcode.Is(err, errcode.Shadowed), errcode.Is(err, errcode.NoValue) && !d.hasLostValue:
 			if d.hasLostValue = errcode.Is(err, errcode.NoValue); !d.hasLostValue {

@@ -31,6 +31,8 @@ type fakeCluster struct {
 	states   map[uint64]wire.Save
 	requests int
 	handOn   []uint32
+	// hasFirstRun shadows the tentative saves.
+	hasFirstRun bool
 	// linger is that of the last request.
 	linger time.Duration
 	logged []string
@@ -90,6 +92,8 @@ func (c *fakeCluster) Save(linger time.Duration, _ uint64, _ uint32, saves []wir
 			}
 			if stored := c.states[save.Claim].Serial; save.Serial <= stored {
 				errs[i] = (&wire.Reply{Unsaved: []wire.Refusal{{Code: string(errcode.Conflict), Serial: stored}}}).SaveErr(0)
+			} else if save.IsTentative && c.hasFirstRun {
+				errs[i] = errShadowed
 			} else if c.refusal == nil {
 				c.states[save.Claim] = save
 			}
@@ -216,6 +220,7 @@ func TestASaveGoesOnAboveTheSerialsOfAnotherProcess(t *testing.T) {
 
 func TestACopysFirstStateAndThoseOfARunThatHasSucceededLeaveOnlyIfAskedFor(t *testing.T) {
 	forEachSize(t, func(t *testing.T, c *fakeCluster, state func(int) State) {
+		c.hasFirstRun = true
 		second, waiting, done := c.begin(1, Start{IsCopy: true}), c.begin(2, Start{IsCopy: true}), c.begin(3, Start{})
 		require.NoError(t, second.Save(state(1)))
 		require.NoError(t, waiting.SaveAndWait(t.Context(), state(1)))
@@ -231,6 +236,31 @@ func TestACopysFirstStateAndThoseOfARunThatHasSucceededLeaveOnlyIfAskedFor(t *te
 		require.NoError(t, done.Flush(t.Context()))
 		time.Sleep(time.Hour)
 		require.Equal(t, []int{2, 1}, []int{c.stored(1), c.stored(3)})
+	})
+}
+
+func TestACopysFirstStateIsStoredOnceItsFirstRunHasEnded(t *testing.T) {
+	forEachSize(t, func(t *testing.T, c *fakeCluster, state func(int) State) {
+		c.hasFirstRun = true
+		require.NoError(t, c.begin(1, Start{IsCopy: true}).Save(state(1)))
+		time.Sleep(10 * time.Minute)
+		require.Zero(t, c.stored(1))
+		require.Less(t, c.requestCount(), 20)
+		c.with(func() { c.hasFirstRun = false })
+		time.Sleep(time.Minute + time.Second)
+		require.Equal(t, 1, c.stored(1))
+	})
+}
+
+func TestACopysEndingDoesNotInsistOnItsFirstStateButAPutDoes(t *testing.T) {
+	forEachSize(t, func(t *testing.T, c *fakeCluster, state func(int) State) {
+		c.hasFirstRun = true
+		r := c.begin(1, Start{IsCopy: true})
+		require.NoError(t, r.Save(state(1)))
+		require.ErrorIs(t, r.Flush(t.Context()), errShadowed)
+		require.Zero(t, c.stored(1))
+		require.NoError(t, r.FlushForPut(t.Context()))
+		require.Equal(t, 1, c.stored(1))
 	})
 }
 

@@ -21,6 +21,8 @@ type Save struct {
 	// State has up to limits.InlineStateBytes, and may be empty. A larger state is a Value that the claim has put and sealed with AsState.
 	State []byte `msg:"state,omitempty,zerocopy"`
 	Value *Value `msg:"value,omitempty"`
+	// IsTentative has the save refused as shadowed if it would overtake the job's first run. It is ignored before Version7.
+	IsTentative bool `msg:"tentative,omitempty"`
 }
 
 // Saved describes a job's last save, in its Note. OpGetState reads the state. A Saved never changes once it has been made.

@@ -10,8 +10,8 @@ import (
 func (z *Save) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.RanMillis == 0 {
 		zb0001Len--
@@ -24,6 +24,10 @@ func (z *Save) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Value == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.IsTentative == false {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -58,6 +62,11 @@ func (z *Save) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "tentative"
+			o = append(o, 0xa9, 0x74, 0x65, 0x6e, 0x74, 0x61, 0x74, 0x69, 0x76, 0x65)
+			o = msgp.AppendBool(o, z.IsTentative)
 		}
 	}
 	return
@@ -122,6 +131,12 @@ func (z *Save) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "tentative":
+			z.IsTentative, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsTentative")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -142,6 +157,7 @@ func (z *Save) Msgsize() (s int) {
 	} else {
 		s += z.Value.Msgsize()
 	}
+	s += 10 + msgp.BoolSize
 	return
 }
 

@@ -108,7 +108,7 @@ func (r *running) flush(ctx context.Context, claim string) {
 		if file != nil {
 			file.AwaitCapture(ctx)
 		}
-		job.Flush(ctx)
+		job.FlushForPut(ctx)
 	}
 }
 

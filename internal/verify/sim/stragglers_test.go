@@ -302,6 +302,29 @@ func TestALateJobMovesOnFromAHungHolderAndAHungCopyIsStillReplacedSoon(t *testin
 	})
 }
 
+// A slow machine saves as often as a healthy one, so a late job must be able to move again and again.
+func TestALateJobMovesOnAgainAndAgainAndAHungCopyIsStillReplacedSoon(t *testing.T) {
+	playStragglers(t, func(l *leaseScript) {
+		owner, claim := l.worker, l.savingStraggler()
+		saver := l.keepSaving(owner, claim, 0)
+		l.pass(time.Minute)
+		for hop, spent := 0, time.Minute; hop < 6; hop, spent = hop+1, spent*3/2 {
+			c, began := l.provenWorker(l.other, fmt.Sprint("host", hop)), l.Now()
+			l.requireCopy(l.claimOrCopy(c), spent/2)
+			l.require(l.task.Await(spent/2-(l.Now()-began), func() bool { return saver.handOns > 0 }), "the run was not asked to hand on", l.openCalls)
+			saver.isStopped = true
+			owner.must(l.task, wire.Request{Op: wire.OpSettle, Shard: claim.Shard, Groups: []wire.Group{{Ending: wire.EndReturn, Claims: []uint64{claim.Secret}}}})
+			owner.forget(heldJob{claim: claim})
+			owner, claim = c, c.must(l.task, wire.Request{Op: wire.OpClaim, Space: l.space, Pattern: anyJob, Lease: &withCopies}).Claims[0]
+			saver = l.keepSaving(owner, claim, spent)
+		}
+		l.pass(5 * time.Second)
+		saver.isStopped = true
+		l.requireCopy(l.claimOrCopy(l.newClientAt(l.other)), 10*time.Minute)
+		l.requireCopy(l.claimOrCopy(l.newClientAt(l.other)), 20*time.Second)
+	})
+}
+
 type steadySaver struct {
 	isStopped bool
 	handOns   int

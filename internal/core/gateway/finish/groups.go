@@ -35,7 +35,7 @@ func (o *settle) Validate(p *kernel.Preparer) error {
 		return err
 	}
 	var err error
-	if o.saves, err = checkSaves(o.Request.Request); err != nil {
+	if o.saves, err = checkSaves(o.Request.Request, p.View().ClusterVersion >= wire.Version7); err != nil {
 		return err
 	}
 	o.setWideBagsApart(p)

@@ -18,7 +18,7 @@ type checkedSaves struct {
 }
 
 // checkSaves refuses bad saves one by one. It returns nil if the request has none.
-func checkSaves(r *wire.Request) (*checkedSaves, error) {
+func checkSaves(r *wire.Request, mayBeTentative bool) (*checkedSaves, error) {
 	switch {
 	case len(r.Saves) == 0:
 		return nil, nil
@@ -37,6 +37,9 @@ func checkSaves(r *wire.Request) (*checkedSaves, error) {
 		}
 		if asked.Value != nil {
 			save.Put = asked.Value.Serial
+		}
+		if asked.IsTentative && mayBeTentative {
+			save.Refusal = command.SaveShadowed
 		}
 		checked.saves = append(checked.saves, save)
 	}

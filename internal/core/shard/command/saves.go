@@ -23,7 +23,8 @@ type Save struct {
 	// The state is State, unless Put is the serial of a value that the claim has sealed.
 	State []byte `msg:",zerocopy"`
 	Put   uint64
-	// Refusal is set by a leader that has no room for the state.
+	// Refusal is set by a leader that has no room for the state. From version 7, SaveShadowed here
+	// marks a tentative save, and holds only if that would overtake the job's first run.
 	Refusal SaveRefusal
 }
 
@@ -42,7 +43,7 @@ const (
 	SaveLacksValue
 	SaveKeepsTooMany
 	SaveWrongTag
-	// These need version 7, which no longer has SaveShadowed.
+	// These need version 7.
 	SaveOvertaken
 	SaveHasLowSerial
 )

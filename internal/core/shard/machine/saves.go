@@ -32,6 +32,10 @@ func (m *Machine) storeSave(space uint64, save *command.Save, outcome *command.O
 		return command.SaveClaimLost
 	}
 	holder := m.holderOf(claim)
+	if save.Refusal == command.SaveShadowed && m.Version() >= wire.Version7 && (!claim.IsCopy() || m.IsOvertaken(holder)) {
+		save = new(*save) // It is tentative, and stops no run.
+		save.Refusal = 0
+	}
 	note := holder.Note()
 	put, sealed := m.sealedPutsOf(save)
 	isLow, isOvertaken := m.madeLastSave(claim) && save.Serial <= note.Saved.Serial, m.IsOvertaken(claim)

@@ -352,6 +352,9 @@ func (r *scriptRig) save(s *step) string {
 	c := r.claimNamed(s.args[0])
 	c.saves++
 	save := command.Save{Claim: c.secret, Serial: cmp.Or(s.number("serial"), c.saves), State: []byte(s.args[1])}
+	if s.is("tentative") {
+		save.Refusal = command.SaveShadowed
+	}
 	if s.is("large") {
 		state, outcome := r.putValue(command.StateSpace(c.space), c, s.args[1])
 		if save.State, save.Put = nil, state.Value.Serial; outcome.Status != command.Done {

@@ -238,6 +238,11 @@ func (m *Machine) answersForFailure(claim *Claim) *Claim {
 	note := m.noteWithCopies(holder)
 	note.Copies-- // Its successor outlasts two more failures, and so has twice its time.
 	m.replaceNote(holder, note)
+	// Each such round costs one try. The worker whose copies have failed is idle, and mostly pays it with the job's next run.
+	if earlierRounds := pair.Ended - patience; note.Failures >= earlierRounds {
+		m.handBackAhead(holder, note, 0)
+		return nil
+	}
 	return holder
 }
 
