@@ -28,6 +28,7 @@ The operations, and the path that a request takes.
 | [http](requests/http.md) | Current | The HTTP interface runs as an ordinary client. |
 | [http-takes](requests/http-takes.md) | Current | HTTP takes whose node or caller has gone. |
 | [ints-and-floats](requests/ints-and-floats.md) | Current | Best tuples and sums that mix ints and floats. |
+| [late-requests](requests/late-requests.md) | Current | Keeping a late HTTP request out of a later space of the same name. |
 | [memory-accounts](requests/memory-accounts.md) | Current | How the memory of waiting requests is bounded. |
 | [old-space-ids](requests/old-space-ids.md) | Current | Why a drop or an empty could do nothing, and the cure. |
 | [oldest-first](requests/oldest-first.md) | Rejected | Serving the oldest request first on starved processors, with two fixes that stayed. It has [a patch](requests/oldest-first.patch). |
@@ -38,6 +39,7 @@ The operations, and the path that a request takes.
 | [priorities](requests/priorities.md) | [Partly replaced](requests/steps-of-moves.md) | Priorities, delays and the first moves. |
 | [quotas](requests/quotas.md) | [Partly replaced](requests/one-policy.md) | What a space's size is, and what a quota refuses. |
 | [reads-beside-steering](requests/reads-beside-steering.md) | Current | Scans that see each tuple once while others are moved or updated. |
+| [refusals](requests/refusals.md) | Current | A refusal is a named request's answer for good. |
 | [shared-tuples](requests/shared-tuples.md) | Current | Reading the parameter and the best score without a round trip for each job. |
 | [shares](requests/shares.md) | Current | One budget for bulk work, so that small requests stay quick. |
 | [steps-of-moves](requests/steps-of-moves.md) | Current | Moves, cancels and requeues on all shards at once. |
@@ -54,6 +56,7 @@ What the servers do for claims, saves, groups and a campaign's end.
 
 | Entry | State | Subject |
 |---|---|---|
+| [a-copy-only-helps](jobs/a-copy-only-helps.md) | Current | No save waits for a second copy, and only a newer save deletes a state. |
 | [cut-links](jobs/cut-links.md) | Current | A silent worker keeps its jobs for some minutes. |
 | [fan-in](jobs/fan-in.md) | [Partly replaced](jobs/members-are-never-taken.md) | Groups of jobs, with a last job that waits for the others. |
 | [held](jobs/held.md) | Current | Listing who holds each job, and taking one back. |
@@ -63,8 +66,8 @@ What the servers do for claims, saves, groups and a campaign's end.
 | [members-are-never-taken](jobs/members-are-never-taken.md) | Current | Why a take of a group's member is refused. |
 | [rates](jobs/rates.md) | Current | Rates, "later" and timed pauses. |
 | [recounting-groups](jobs/recounting-groups.md) | Current | Counting groups again after a recovery. |
-| [saves-and-copies](jobs/saves-and-copies.md) | Current | The rules that keep saved progress and second copies safe. |
-| [second-copies](jobs/second-copies.md) | Current | Which jobs get a second copy, and where it runs. |
+| [saves-and-copies](jobs/saves-and-copies.md) | [Partly replaced](jobs/a-copy-only-helps.md) | The rules that keep saved progress and second copies safe. |
+| [second-copies](jobs/second-copies.md) | [Partly replaced](jobs/a-copy-only-helps.md) | Which jobs get a second copy, and where it runs. |
 | [settle](jobs/settle.md) | Current | One command ends many claims and makes the next ones. |
 | [stages](jobs/stages.md) | Current | Judging several stages at one instant. |
 | [storing-saves-once](jobs/storing-saves-once.md) | Current | Saves as bulk records that are seldom copied. |
@@ -99,6 +102,7 @@ The worker loop, and the programs that it runs.
 | [sound-processes](workers/sound-processes.md) | Current | A failure counts only in a process that has not just failed. |
 | [stopping-lost-runs](workers/stopping-lost-runs.md) | Current | Stopping a run that has lost its claim. |
 | [verdicts](workers/verdicts.md) | Replaced | Deriving a worker's exit code from the evidence against its machine. Any parked job is now an error. |
+| [whose-fault](workers/whose-fault.md) | Current | One verdict on a failed run, in which the cluster's trouble costs no try. |
 | [worker-loop](workers/worker-loop.md) | [Partly replaced](requests/ints-and-floats.md) | Whether a failure is the job's or the machine's. |
 | [working-ahead](workers/working-ahead.md) | Current | Claiming jobs before they are needed. |
 
@@ -118,6 +122,7 @@ The Python library, and how its functions reach other processes.
 | [python-new-interpreters](python/python-new-interpreters.md) | [Partly replaced](python/nothing-runs-twice.md) | `space.work` on the Go loop, with new interpreters as children. |
 | [python-rate](python/python-rate.md) | Record | How many jobs one worker does in a second. |
 | [python-work](python/python-work.md) | [Replaced](python/python-new-interpreters.md) | Python's own worker loop, up to release 0.3. |
+| [traps](python/traps.md) | Current | A variable that is not copied refuses when it is used. It has [a patch](python/traps-without-guesses.patch). |
 
 ## Files
 
@@ -131,8 +136,10 @@ Loading, exporting and backing up.
 | [drain](files/drain.md) | Current | A drain that loses and repeats nothing when it is killed. |
 | [fast-files](files/fast-files.md) | Current | Reading and writing files on all cores. |
 | [first-rows](files/first-rows.md) | Current | Deciding whether a file's first row is a header. |
+| [held-parts](files/held-parts.md) | Current | A drain goes on taking while its parts wait for a backup. |
 | [load-exactly-once](files/load-exactly-once.md) | Current | Loading a file again adds no duplicate. |
 | [many-files](files/many-files.md) | Current | Loading a folder of thousands of files. |
+| [one-rule-for-loads](files/one-rule-for-loads.md) | Current | One rule for the rows of files, pipes and repeated loads. |
 | [overlapping-loads](files/overlapping-loads.md) | Current | Refusing a load that overlaps an earlier one. |
 | [reading-files](files/reading-files.md) | Current | Reading tables as people save them. |
 
@@ -313,6 +320,7 @@ The fault tests, and each independent check or review with what it found.
 | [suspicions-of-0.4](checks/suspicions-of-0.4.md) | Record | What became of the suspicions about 0.4. |
 | [third-reading-of-0.6](checks/third-reading-of-0.6.md) | Record | The tests that changed later in 0.6. |
 | [try-at-breaking-features](checks/try-at-breaking-features.md) | Record | A try at breaking the features of 0.4. |
+| [two-leads-of-0.7](checks/two-leads-of-0.7.md) | Record | A `wait` that never ended and a silent exit, neither of which was reproduced. |
 
 ## The code and the manual
 

@@ -1,9 +1,208 @@
 # The state of every bug
 
-The [README](../../README.md#known-issues) says what each open bug does. Released formats: 1 at b6b8831, 2 at b09b0e1, 3 at 05dc9b3, 4 at 5b892d3d, 5 at 28d4a6db and 6 at 85f56bef, whose code wrote `testdata/release/0.6`. [The work towards 0.6](towards-0.6.md) has the bugs from 1800 on, and the checks since release 0.5. Some testers only reran a bug's case, or ran the mended code without reproducing the bug. A fixed bug's file names any limit that is left.
+The [README](../../README.md#known-issues) says what each open bug does. Released formats: 1 at b6b8831, 2 at b09b0e1, 3 at 05dc9b3, 4 at 5b892d3d, 5 at 28d4a6db and 6 at 8aa5356f. The code of 85f56bef wrote `testdata/release/0.6`. [The work towards 0.7](towards-0.7.md) has the costs and checks of the fixes from 3000 on, and says which of them a tester has tried. [The work towards 0.6](towards-0.6.md) has the bugs from 1800 to 2991. Some testers only reran a bug's case, or ran the mended code without reproducing the bug. A fixed bug's file names any limit that is left.
 
 | Bug | Kind | State |
 |--:|---|---|
+| 3000 | Loss | [Fixed](../bugs/3000-broken-machine-deletes-saves.md) in 0.7 |
+| 3001 | Loss | [Fixed](../bugs/3001-deaths-delete-a-save.md) in 0.7 |
+| 3002 | Loss | [Fixed](../bugs/3002-low-serial-is-confirmed.md) in 0.7 |
+| 3003 | Loss | [Fixed](../bugs/3003-hung-copy-silences-a-run.md) in 0.7 |
+| 3004 | Loss | [Fixed](../bugs/3004-copies-stop-a-quiet-run.md) in 0.7 |
+| 3005 | Loss | [Fixed](../bugs/3005-pilot-makes-copies-win.md) in 0.7 |
+| 3006 | Loss | [Fixed](../bugs/3006-copies-discard-finished-runs.md) in 0.7 |
+| 3007 | Wrong answer | [Fixed](../bugs/3007-restart-file-in-a-saved-folder.md) in 0.7 |
+| 3008 | Wrong answer | [Fixed](../bugs/3008-stopped-step-is-saved.md) in 0.7 |
+| 3009 | Loss | [Fixed](../bugs/3009-save-lacks-a-renamed-output.md) in 0.7 |
+| 3010 | Loss | [Fixed](../bugs/3010-background-wait-saves-nothing.md) in 0.7 |
+| 3011 | Loss | [Fixed](../bugs/3011-empty-restart-file.md) in 0.7 |
+| 3012 | Security | [Fixed](../bugs/3012-saved-path-writes-outside.md) in 0.7 |
+| 3013 | Security | [Fixed](../bugs/3013-state-file-follows-a-link.md) in 0.7 |
+| 3014 | Hang | [Fixed](../bugs/3014-bad-job-on-a-hung-machine.md) in 0.7 |
+| 3015 | Hang | [Fixed](../bugs/3015-failed-job-stays-with-a-hung-copy.md) in 0.7 |
+| 3016 | Hang | [Fixed](../bugs/3016-other-tag-gets-no-copy.md) in 0.7 |
+| 3017 | Other | [Fixed](../bugs/3017-workers-leave-during-a-pause.md) in 0.7 |
+| 3018 | Other | [Fixed](../bugs/3018-jobs-runs-another-tags-save.md) in 0.7 |
+| 3019 | Other | [Fixed](../bugs/3019-late-values-stay.md) in 0.7 |
+| 3020 | Other | [Fixed](../bugs/3020-saved-folder-loses-modes.md) in 0.7 |
+| 3021 | Other | [Fixed](../bugs/3021-notice-flag-ends-an-unlimited-grace.md) in 0.7 |
+| 3022 | Other | [Fixed](../bugs/3022-array-in-fortran-order.md) in 0.7 |
+| 3030 | Loss | [Fixed](../bugs/3030-full-disk-parks-scripts.md) in 0.7 |
+| 3031 | Loss | [Fixed](../bugs/3031-outage-uses-up-the-first-job-wait.md) in 0.7 |
+| 3032 | Loss | [Fixed](../bugs/3032-cut-off-node-keeps-busy-workers.md) in 0.7 |
+| 3033 | Loss | [Fixed](../bugs/3033-served-worker-leaves-as-unreachable.md) in 0.7 |
+| 3034 | Wrong answer | [Fixed](../bugs/3034-broken-worker-fails-long-calls.md) in 0.7 |
+| 3035 | Wrong answer | [Fixed](../bugs/3035-native-handler-stores-half-a-result.md) in 0.7 |
+| 3036 | Wrong answer | [Fixed](../bugs/3036-rate-ends-a-jobs-loop.md) in 0.7 |
+| 3037 | Wrong answer | [Fixed](../bugs/3037-one-bad-job-stops-a-worker.md) in 0.7 |
+| 3038 | Wrong answer | [Fixed](../bugs/3038-stage-unknown-while-its-child-starts.md) in 0.7 |
+| 3039 | Wrong answer | [Fixed](../bugs/3039-lone-slot-counts-dead-claims.md) in 0.7 |
+| 3040 | Wrong answer | [Fixed](../bugs/3040-unfinished-after-the-last-job.md) in 0.7 |
+| 3041 | Wrong answer | [Fixed](../bugs/3041-wait-counts-a-parked-job-twice.md) in 0.7 |
+| 3042 | Hang | [Fixed](../bugs/3042-failing-space-stalls-the-others.md) in 0.7 |
+| 3043 | Hang | [Fixed](../bugs/3043-slow-worker-paces-retries.md) in 0.7 |
+| 3044 | Hang | [Fixed](../bugs/3044-retry-waits-for-a-worker-kept-out.md) in 0.7 |
+| 3045 | Hang | [Partly fixed](../bugs/3045-misspelt-read-waits-in-silence.md): the worker names the read, and still holds its jobs |
+| 3046 | Other | [Fixed](../bugs/3046-commands-give-up-after-30-s.md) in 0.7 |
+| 3047 | Other | [Fixed](../bugs/3047-futures-worker-exits-in-an-outage.md) in 0.7 |
+| 3048 | Other | [Fixed](../bugs/3048-put-from-a-pipe-costs-a-try.md) in 0.7 |
+| 3049 | Other | [Fixed](../bugs/3049-retry-after-in-a-long-log.md) in 0.7 |
+| 3050 | Other | [Fixed](../bugs/3050-done-ignores-its-delay.md) in 0.7 |
+| 3060 | Wrong answer | [Fixed](../bugs/3060-constructor-changes-a-library.md) in 0.7 |
+| 3061 | Wrong answer | [Fixed](../bugs/3061-setup-is-overwritten.md) in 0.7 |
+| 3062 | Wrong answer | [Fixed](../bugs/3062-run-magic-loses-setup.md) in 0.7 |
+| 3063 | Wrong answer | [Fixed](../bugs/3063-set-gets-another-order.md) in 0.7 |
+| 3064 | Wrong answer | [Fixed](../bugs/3064-nan-loses-its-identity.md) in 0.7 |
+| 3065 | Wrong answer | [Fixed](../bugs/3065-property-of-a-library.md) in 0.7 |
+| 3066 | Wrong answer | [Fixed](../bugs/3066-call-reads-workers-arguments.md) in 0.7 |
+| 3067 | Wrong answer | [Fixed](../bugs/3067-ordered-dict-loses-attributes.md) in 0.7 |
+| 3068 | Wrong answer | [Fixed](../bugs/3068-tag-misses-edits.md) in 0.7 |
+| 3069 | Security | [Fixed](../bugs/3069-outcome-holds-the-token.md) in 0.7 |
+| 3070 | Hang | [Fixed](../bugs/3070-pool-hangs-its-job.md) in 0.7 |
+| 3071 | Hang | [Fixed](../bugs/3071-later-call-cannot-be-cancelled.md) in 0.7 |
+| 3072 | Other | [Fixed](../bugs/3072-default-of-setup-is-missing.md) in 0.7 |
+| 3073 | Other | [Fixed](../bugs/3073-local-variable-taken-for-a-module.md) in 0.7 |
+| 3074 | Other | [Fixed](../bugs/3074-sets-methods-are-refused.md) in 0.7 |
+| 3075 | Other | [Fixed](../bugs/3075-variable-named-by-data.md) in 0.7 |
+| 3076 | Other | [Fixed](../bugs/3076-type-hint-stops-a-function.md) in 0.7 |
+| 3077 | Other | [Fixed](../bugs/3077-futures-miss-the-sa-scorer.md) in 0.7 |
+| 3078 | Other | [Fixed](../bugs/3078-log-handler-loses-its-filter.md) in 0.7 |
+| 3090 | Loss | [Fixed](../bugs/3090-one-404-loses-a-part.md) in 0.7 |
+| 3091 | Loss | [Fixed](../bugs/3091-error-in-a-200.md) in 0.7 |
+| 3092 | Loss | [Fixed](../bugs/3092-unsized-object-loads-as-empty.md) in 0.7 |
+| 3093 | Loss | [Fixed](../bugs/3093-export-replaces-a-drained-file.md) in 0.7 |
+| 3094 | Loss | [Fixed](../bugs/3094-instants-build-on-a-damaged-layer.md) in 0.7, but damage can go unnoticed for a day |
+| 3095 | Loss | [Fixed](../bugs/3095-one-bad-index-loses-every-instant.md) in 0.7 |
+| 3096 | Loss | [Fixed](../bugs/3096-rehearsal-takes-over-backups.md) in 0.7 |
+| 3097 | Loss | [Fixed](../bugs/3097-fast-clock-prunes-the-history.md) in 0.7, unless most clocks are wrong alike |
+| 3098 | Wrong answer | [Fixed](../bugs/3098-file-drain-doubles-rows.md) in 0.7 |
+| 3099 | Wrong answer | [Fixed](../bugs/3099-drain-refuses-the-latest-instant.md) in 0.7 |
+| 3100 | Wrong answer | [Fixed](../bugs/3100-lost-reply-repeats-a-part.md) in 0.7 for a lost reply, and not for a kill at that moment |
+| 3101 | Wrong answer | [Fixed](../bugs/3101-again-swaps-columns.md) in 0.7 |
+| 3102 | Wrong answer | [Fixed](../bugs/3102-edit-beside-a-copy.md) in 0.7 |
+| 3103 | Wrong answer | [Fixed](../bugs/3103-named-pipes-escape.md) in 0.7 |
+| 3104 | Wrong answer | [Fixed](../bugs/3104-sd-export-drops-poses.md) in 0.7 |
+| 3105 | Wrong answer | [Fixed](../bugs/3105-sd-export-cuts-names.md) in 0.7 |
+| 3106 | Wrong answer | [Fixed](../bugs/3106-sd-gaps-lose-names.md) in 0.7 |
+| 3107 | Wrong answer | [Fixed](../bugs/3107-tsv-texts-become-numbers.md) in 0.7 |
+| 3108 | Wrong answer | [Fixed](../bugs/3108-recipe-keeps-first-receptor.md) in 0.7 |
+| 3109 | Hang | [Fixed](../bugs/3109-full-backup-disk-is-never-pruned.md) in 0.7 |
+| 3110 | Other | [Fixed](../bugs/3110-follower-ends-in-an-outage.md) in 0.7 |
+| 3111 | Other | [Fixed](../bugs/3111-rows-wait-for-many-backups.md) in 0.7 |
+| 3112 | Other | [Fixed](../bugs/3112-refused-backup-stops-drains.md) in 0.7 |
+| 3113 | Other | [Fixed](../bugs/3113-drain-skips-the-backup-at-a-stale-node.md) in 0.7 |
+| 3114 | Other | [Fixed](../bugs/3114-old-worker-holds-its-job-in-a-restore.md) in 0.7 |
+| 3115 | Other | [Fixed](../bugs/3115-refused-drain-holds-tuples.md) in 0.7 |
+| 3116 | Other | [Fixed](../bugs/3116-hashes-stored-many-times.md) in 0.7 |
+| 3117 | Other | [Fixed](../bugs/3117-small-load-reads-all-hashes.md) in 0.7 |
+| 3118 | Other | [Fixed](../bugs/3118-new-rows-refused-for-their-text.md) in 0.7 |
+| 3119 | Other | [Fixed](../bugs/3119-frame-refused-for-unused-column.md) in 0.7 |
+| 3120 | Other | [Fixed](../bugs/3120-credential-process-is-misread.md) in 0.7 |
+| 3130 | Loss | [Fixed](../bugs/3130-timer-decides-whether-a-write-survives.md) in 0.7 |
+| 3131 | Loss | [Fixed](../bugs/3131-fewer-replicas-keep-the-sick-ones.md) in 0.7 |
+| 3132 | Loss | [Fixed](../bugs/3132-bad-bits-in-saves-add-up.md) in 0.7 |
+| 3133 | Loss | [Fixed](../bugs/3133-late-setting-passes-an-emptying.md) in 0.7 |
+| 3134 | Loss | [Fixed](../bugs/3134-late-cancel-passes-an-emptying.md) in 0.7; the rest of its family is 3152 |
+| 3135 | Wrong answer | [Fixed](../bugs/3135-wrong-tag-gets-jobs-in-a-batch.md) in 0.7 |
+| 3136 | Wrong answer | [Fixed](../bugs/3136-cancel-starts-last-jobs-of-delayed-members.md) in 0.7 |
+| 3137 | Wrong answer | [Fixed](../bugs/3137-corrected-cap-does-not-warn.md) in 0.7 |
+| 3138 | Wrong answer | [Fixed](../bugs/3138-move-goes-on-into-a-later-space.md) in 0.7 |
+| 3139 | Wrong answer | [Fixed](../bugs/3139-repeated-step-denies-its-move.md) in 0.7 |
+| 3140 | Crash | [Fixed](../bugs/3140-freeing-a-full-disk-crashes-the-node.md) in 0.7 |
+| 3141 | Hang | [Fixed](../bugs/3141-move-to-a-disk-that-fills.md) in 0.7, but for 2470 |
+| 3142 | Hang | [Fixed](../bugs/3142-more-replicas-pick-a-disk-without-room.md) in 0.7 |
+| 3143 | Hang | [Fixed](../bugs/3143-http-retries-fill-the-slots.md) in 0.7 |
+| 3144 | Hang | [Fixed](../bugs/3144-stuck-named-takes-hold-up-others.md) in 0.7 |
+| 3145 | Other | [Fixed](../bugs/3145-rate-waits-for-its-home.md) in 0.7 |
+| 3146 | Other | [Fixed](../bugs/3146-moves-pass-a-quota.md) in 0.7 |
+| 3147 | Other | [Fixed](../bugs/3147-small-log-disk-takes-no-replica.md) in 0.7 |
+| 3148 | Other | [Fixed](../bugs/3148-recovery-leaves-claims-refused.md) in 0.7 |
+| 3149 | Other | [Fixed](../bugs/3149-lost-last-page-loses-its-scan.md) in 0.7 |
+| 3152 | Loss | [Open](../requests/late-requests.md#what-is-left); the only known fix breaks every HTTP program |
+| 3160 | Loss | Open, with a case in `bugs/reported/limits` |
+| 3161 | Hang | Open, with a case in `bugs/reported/limits` |
+| 3162 | Hang | [Fixed](../bugs/3162-removing-saved-jobs-freezes.md) in 0.7 |
+| 3163 | Hang | [Fixed](../bugs/3163-cancel-of-small-saves-stalls.md) in 0.7 |
+| 3164 | Hang | Open, with a case in `bugs/reported/limits` |
+| 3165 | Other | Open, with a case in `bugs/reported/limits` |
+| 3166 | Other | Open, with a case in `bugs/reported/limits` |
+| 3167 | Other | Open, with a case in `bugs/reported/limits` |
+| 3180 | Wrong answer | [Fixed](../bugs/3180-rate-billed-as-the-end.md) in 0.7 |
+| 3181 | Wrong answer | [Fixed](../bugs/3181-later-looks-healthy.md) in 0.7 |
+| 3182 | Wrong answer | [Partly fixed](../bugs/3182-outage-lengthens-jobs.md): the time left is right, and the bill still has about 2 s too many as idle |
+| 3183 | Wrong answer | [Fixed](../bugs/3183-saving-jobs-look-hung.md) in 0.7 |
+| 3184 | Wrong answer | [Fixed](../bugs/3184-bill-blames-a-harmless-outage.md) in 0.7 |
+| 3185 | Wrong answer | [Fixed](../bugs/3185-saves-shown-as-commands.md) in 0.7 |
+| 3186 | Hang | [Fixed](../bugs/3186-follow-waits-behind-a-held-worker.md) in 0.7 |
+| 3187 | Other | [Fixed](../bugs/3187-follow-as-a-job-loses-the-notice.md) in 0.7 |
+| 3188 | Other | [Fixed](../bugs/3188-follow-misses-forgotten-failures.md) in 0.7 |
+| 3189 | Other | [Fixed](../bugs/3189-status-misses-a-missing-program.md) in 0.7 |
+| 3190 | Other | [Partly fixed](../bugs/3190-small-faults-of-the-dashboard.md): a lone job of another name than `job` is still plotted as a score |
+| 3200 | Other | [Fixed](../bugs/3200-rigs-draw-the-same-subnet.md) in 0.7 |
+| 3201 | Other | Open, and untouched: `TestShortForm` breaks its bound on busy cores, and `TestBuckets/lost_site` and `TestARollingUpgrade` have each failed once with no known cause |
+| 3202 | Other | Open, and untouched: earlier checks that were loosened after they had failed, or that lost what they covered |
+| 3203 | Other | Open, and untouched: seven older cases test nothing since their HTTP takes lack an ID, and four have no verdict on 0.6 |
+| 3300 | Loss | [Fixed](../bugs/3300-power-cut-empties-a-token.md) in 0.7 |
+| 3301 | Loss | [Fixed](../bugs/3301-refused-named-take-takes-later.md) in 0.7 |
+| 3302 | Loss | [Fixed](../bugs/3302-http-take-runs-after-its-400.md) in 0.7 |
+| 3303 | Hang | [Fixed](../bugs/3303-slow-links-never-connect.md) in 0.7 |
+| 3304 | Loss | [Fixed](../bugs/3304-slow-link-costs-running-jobs.md) in 0.7 |
+| 3320 | Wrong answer | [Fixed](../bugs/3320-changed-job-spoils-its-record.md) in 0.7 |
+| 3321 | Loss | [Fixed](../bugs/3321-restarted-panics-park-good-jobs.md) in 0.7 beside a healthy worker |
+| 3322 | Loss | [Fixed](../bugs/3322-maximum-age-parks-good-jobs.md) in 0.7 |
+| 3323 | Wrong answer | [Fixed](../bugs/3323-bad-jobs-stop-a-batch-worker.md) in 0.7 |
+| 3324 | Other | [Fixed](../bugs/3324-save-at-the-notice-is-missed.md) in 0.7 |
+| 3325 | Wrong answer | [Fixed](../bugs/3325-finish-and-claim-misses-earlier-results.md) in 0.7 |
+| 3340 | Hang | [Fixed](../bugs/3340-upgrade-stops-backups-and-drains.md) in 0.7 |
+| 3341 | Other | [Fixed](../bugs/3341-new-backup-spoils-the-way-back.md) in 0.7 |
+| 3342 | Loss | [Fixed](../bugs/3342-values-are-dropped-unasked.md) in 0.7 |
+| 3343 | Hang | [Fixed](../bugs/3343-revoked-worker-runs-on.md) in 0.7 |
+| 3344 | Wrong answer | [Fixed](../bugs/3344-bill-books-hung-runs-as-outages.md) in 0.7 |
+| 3345 | Loss | [Fixed](../bugs/3345-old-recover-drops-settings.md) in 0.7 |
+| 3346 | Other | [Fixed](../bugs/3346-status-calls-moved-folders-dead.md) in 0.7 |
+| 3347 | Crash | [Fixed](../bugs/3347-backups-end-at-a-recovery.md) in 0.7 |
+| 3348 | Hang | [Fixed](../bugs/3348-follower-waits-out-the-lag.md) in 0.7 |
+| 3370 | Hang | [Fixed](../bugs/3370-goexit-leaves-a-job-claimed.md) in 0.7 |
+| 3371 | Wrong answer | [Fixed](../bugs/3371-null-cursor-takes-one-batch.md) in 0.7 |
+| 3372 | Hang | [Open](3372-wrong-address-in-a-handler.md) |
+| 3380 | Loss | Open |
+| 3381 | Other | Open |
+| 3382 | Hang | Open |
+| 3383 | Other | Open |
+| 3400 | Other | Open |
+| 3401 | Wrong answer | Open |
+| 3402 | Wrong answer | Open |
+| 3403 | Other | Open |
+| 3404 | Other | Open |
+| 3405 | Wrong answer | Open |
+| 3406 | Other | Open |
+| 3407 | Crash | Open |
+| 3408 | Wrong answer | Open |
+| 3409 | Other | Open |
+| 3410 | Wrong answer | Open |
+| 3411 | Wrong answer | Open |
+| 3412 | Wrong answer | Open |
+| 3420 | Wrong answer | [Fixed](../bugs/3420-sd-file-of-06-is-loaded-twice.md) in 0.7 |
+| 3421 | Other | [Fixed](../bugs/3421-half-done-sd-load-is-refused.md) in 0.7 |
+| 3422 | Wrong answer | [Fixed](../bugs/3422-sd-items-load-as-missing.md) in 0.7 |
+| 3423 | Wrong answer | [Fixed](../bugs/3423-file-after-named-pipe.md) in 0.7 |
+| 3424 | Wrong answer | [Fixed](../bugs/3424-edit-beside-a-copy-by-another-path.md) in 0.7 |
+| 3425 | Wrong answer | [Fixed](../bugs/3425-old-drain-overlooks-held-parts.md) in 0.7 |
+| 3426 | Other | [Fixed](../bugs/3426-emptied-space-ends-one-part-a-run.md) in 0.7 |
+| 3427 | Wrong answer | [Fixed](../bugs/3427-second-cluster-erases-a-last-drain.md) in 0.7 |
+| 3428 | Loss | [Fixed](../bugs/3428-drain-deletes-held-parts.md) in 0.7 |
+| 3429 | Wrong answer | [Fixed](../bugs/3429-sd-without-comment-line.md) in 0.7 |
+| 3430 | Other | [Fixed](../bugs/3430-stopped-follower-exits-with-3.md) in 0.7 |
+| 3440 | Loss | Open |
+| 3441 | Loss | Open |
+| 3442 | Loss | Open |
+| 3443 | Hang | Open |
+| 3444 | Other | Open |
+| 3445 | Loss | Open |
+| 3446 | Loss | Open |
+| 3447 | Other | Open |
+| 3448 | Other | Open |
+| 3449 | Other | Open |
 | 2990, 2991 | Other | [Open](../checks/record-of-the-release-0.6.md#the-checkers-own-mistakes), in the second checker only |
 | 2920 | Hang | [Fixed](../bugs/2920-new-processes-outlast-an-urgent-jobs-delay.md) in 0.6 |
 | 2890 | Other | [Fixed](release-0.6.md#the-documented-programs-of-05) in 0.6 |
@@ -13,8 +212,8 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 2640 | Hang | [Fixed](../storage/sorted-runs.md#an-index-that-was-built-for-ever-2640) in 0.6 |
 | 2700 | Hang | [Fixed](../jobs/rates.md#a-pause-that-did-not-end-2700) in 0.6 |
 | 2480 | Other | [Fixed](../checks/record-of-saves-and-copies.md#what-the-runs-found) in 0.6 |
-| 2460 | Loss | [Open](2460-results-in-a-buffer.md); no fix is known |
-| 2461 | Wrong answer | [Open](2461-torn-write-in-place.md); only refusing writes in place would fix it |
+| 2460 | Loss | [Fixed](../bugs/2460-results-in-a-filter.md) in 0.7 for filters, and [open](2460-results-in-a-buffer.md) for a program's own buffer |
+| 2461 | Wrong answer | [Fixed](../bugs/2461-failed-run-takes-back-a-write.md) in 0.7 if the run fails, and otherwise [open](2461-torn-write-in-place.md) |
 | 2462 | Loss | [Fixed](../bugs/2462-undone-take-drops-a-save.md) in 0.6 |
 | 2500 | Loss | [Fixed](../python/nothing-runs-twice.md#a-module-that-a-library-imports) in 0.6, by a refusal |
 | 2501 to 2506 | Loss, Wrong answer, Other | [Fixed](../python/nothing-runs-twice.md#a-second-look) in 0.6 |
@@ -28,7 +227,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 2620, 2621 | Hang | [Fixed](../requests/oldest-first.md#the-breaches) in 0.6 |
 | 1831 | Hang | [Open](1831-waiters-on-a-wide-bag.md) |
 | 2342 | Hang | [Open](2342-wrong-after-outlasts-its-worker.md) |
-| 2343 | Hang | [Open](2343-nested-errors-take-ever-longer.md) |
+| 2343 | Hang | [Fixed](../bugs/2343-nested-errors-take-ever-longer.md) in 0.7, but for calls that crash |
 | 2344 | Other | [Open](2344-tight-process-limit-dumps-stacks.md) |
 | 93 | Loss, Wrong answer | [Open](93-clones.md); it has no fix |
 | 242 | Loss | [Open](242-no-room-for-a-kept-snapshot.md); it has no fix |
@@ -42,7 +241,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1009 | Hang | [Open](1009-named-takes-wait-for-the-home.md) |
 | 1213 | Hang | [Open](1213-script-waits-for-its-witness.md) |
 | 1387 | Hang | [Open](1387-report-waits-behind-a-refused-result.md) |
-| 1424 | Hang | [Open](1424-cancel-of-noted-jobs.md) |
+| 1424 | Hang | [Fixed](../bugs/1424-cancel-stops-at-groups-beside-a-dead-shard.md) in 0.7 |
 | 1216 | Other | [Open](1213-script-waits-for-its-witness.md) |
 | 1660 | Other | [Open](1660-claims-pass-the-memory-with-cgo.md) |
 | 941 | Loss | [Fixed](../bugs/941-background-process.md) in 0.6 |
@@ -478,7 +677,7 @@ Figures are single runs unless their files say otherwise, and the hosts were oft
 
 ### Its promises that changed
 
-[The changelog](../../CHANGELOG.md#what-you-may-need-to-change) has each change from 0.5, with its upgrade step. One new promise is weaker than was planned: since [2520](../bugs/2520-late-run.md), a run resumes from the save that its job had when its claim took effect, and not when the run began.
+[The changelog](../../CHANGELOG.md#what-you-may-need-to-change-from-05) has each change from 0.5, with its upgrade step. One new promise is weaker than was planned: since [2520](../bugs/2520-late-run.md), a run resumes from the save that its job had when its claim took effect, and not when the run began.
 
 ### Its last checks
 

@@ -1,0 +1,141 @@
+# The work towards 0.7
+
+This began at 8aa5356f, which is release 0.6, with 133 new bugs from testers and four faults of the checks. It adds no features. [The state of every bug](README.md) has a row for each, and a fixed bug's file has its test. The testers are models, and wrote none of the code that they tried.
+
+## One rule for each family of bugs
+
+| Rule | Bugs | Design |
+|---|---|---|
+| A copy can only help, and only a newer save deletes a state | 3000 to 3006, 3014 to 3016 | [a-copy-only-helps](../jobs/a-copy-only-helps.md) |
+| The cluster's trouble costs no try, and time is no evidence of a fault | 3030 to 3034, 3037, 3043, 3048, 3321 to 3323 | [whose-fault](../workers/whose-fault.md) |
+| A guess chooses between a copy and a refusal, and never a default | Most of 3060 to 3078 | [traps](../python/traps.md) |
+| A drain goes on while its parts wait | 3110, 3111 | [held-parts](../files/held-parts.md) |
+| All loads compare their rows alike | 3101 to 3103, 3116 to 3118 | [one-rule-for-loads](../files/one-rule-for-loads.md) |
+| A request names its space | 3133, 3134, 3138; 3152 is left | [late-requests](../requests/late-requests.md) |
+| A refusal is a name's answer for good | 3301, 3302 | [refusals](../requests/refusals.md) |
+
+## Promises that changed
+
+[The changelog](../../CHANGELOG.md#what-you-may-need-to-change) has every change that a user can meet, with its upgrade step. These are the ones that promise less, or something else, than 0.6 did.
+
+| Bug | Change |
+|--:|---|
+| 3000, 3001 | A job whose state cannot be loaded is parked, and no longer starts over by itself. |
+| 3002 | A save with a stale serial is refused. `shadowed` is gone, and an overtaken run gets `claim_lost`. |
+| 3008 | A stop loses the saves of its last second. |
+| 3009, 3013, 2460 | A save is refused if it lacks an earlier output, leads out of its folder, or stands behind a filter. |
+| 2461 | A failed run repeats its last step if that was written in place. |
+| 3015 | The last try parks a job at once, and stops its copy. |
+| 3030, 3031 | A bad job that meets trouble in every run is not parked until that ends. |
+| 3033, 3047 | A worker stays while only the catalog answers, and one of futures keeps trying a wrong address. |
+| 3034 | A future that raises waits for a busy worker, and for ever if that worker's calls hang. |
+| 3060 to 3078 | Calls have a new format, every derived tag changes, and more programs are refused. `type(x) is set` worked in 0.6. 531 grows by two narrow guesses about setters. |
+| 3066 | A call that names `argv` stores the program's arguments in the space. |
+| 3093, 3096, 3097 | An export refuses a drained file, and a backup refuses another branch or clocks that disagree. |
+| 3101, 3104, 3424 | `--again` keeps a name's shape, an SD export refuses what it cannot write, and more namesakes are compared. |
+| 3111 | Rows arrive within two intervals of continuous backups, where the manual said one. |
+| 3113 | Every drain waits while the catalog has no majority. |
+| 3115, 3430 | Drains have other exit codes at an untakable job and at a stop. |
+| 3130 | Four of five replicas wait for the operator after a power cut, as in 0.5. |
+| 3133, 3134, 3371 | An HTTP `cancel` without a cursor needs `space_id`, a null cursor is refused, and a setting from before an emptying gets `conflict`. |
+| 3136, 1424 | A cancel's count can be short: 60 of 80 in the case of 3136. |
+| 3145 | While shards are down, a wide bag gets only the live shards' part of its rate. In a partition, each side may start the one job beyond the rate. |
+| 3146 | A move is refused at its target's quota. |
+| 3186 | `follow` cancels a worker that was held by hand. |
+| 3301, 3302 | A name keeps `wrong_tag` and the refusals of members and saved jobs. A drain of 0.6 that meets one stays refused. |
+| 3322 | A run at its maximum age fails or is released, and its result is dropped. |
+| 3340, 3345 | The cluster version waits for the program of continuous backups, and `recover` needs the new program. |
+
+## What the fixes cost
+
+Only the figures given here were measured, mostly once and on busy cores. The fixes that are not named have no known cost.
+
+| Bugs | Cost |
+|---|---|
+| 3000 to 3006, 3014 to 3016 | In the model of a campaign's end, "half idle, late hangs" went from 1.68 to 1.90 longest jobs, and **"a tenth hang late" from 1.79 to 3.77.** One small run of the simulations lost 7.84% against 7.67%. Libraries of 0.6 are not relieved on a slow machine. |
+| 3008, 3035 | A held save, or a result beside a native handler, is stored a second later. Each Python job makes one more system call. |
+| 2461 | A resumed state is copied once more on the local disk. |
+| 3019 | Each put under a worker asks that worker first, and sends any waiting state. With `--state-file` that takes 0.1 to 2 s. |
+| 3037, 3039, 3040 | A job that only another worker can do may lose two tries. A worker of one slot lists nine claims at its start, and one with notice makes a count at its end. |
+| 3060 to 3078 | A function that is pickled anew takes 90 µs for 73. A known one took 128 µs for 112 from end to end, and one that reads a set is four times cheaper. The copier has 4,026 lines, and the aim was under 3,602. |
+| 3090, 3091, 3100, 3113 | A part in a bucket takes two more requests, and an absent name one more. Each save of a drain asks the catalog's leader. |
+| 3094 | `backup --every` first reads the whole last instant, and then at least 8 MiB for each. |
+| 3116, 3117 | A load keeps a request ID for each 128 KiB of hashes and each file, and may scan once for each earlier load of its name. |
+| 3106, 3420 | An SD file with bad headers, under a name that 0.6 has loaded, takes up to two more passes. |
+| 3131, 3140 | A removal waits for lagging voters, and an urgent sweep compacts one piece at a time. |
+| 3143 | An HTTP claim that was given up, and wins late, runs out and is not released. |
+| 3145 | A wide bag with a rate makes a call and a read barrier on each shard every 0.4 s while it is in use. A shard's share is unused for 1.5 s after an election. |
+| 3146 | A move under a quota may need a second booking for a batch. |
+| 3149, 3163 | A finished scan's view stayed for ten minutes, and a bag with over 512 tried jobs had small batches. Those became 3381 to 3383. |
+| 3180 to 3185 | A comparison for each log entry and finished job, and an `rdp` for each report of a loop that waits under a pause or a rate. |
+| 3301, 3302 | A refused name keeps a record until its space is emptied. A resent open take's refusal takes up to two more round trips. |
+| 3303, 3304 | A try at a dead port lasts up to 3.25 s, where libraries took 2.5 s and nodes 1.5 s. |
+| 3320 to 3323 | Go's `Work` copies each job's tuple, and has a timer for each run with a maximum age. A frozen worker's job returns a second later. |
+
+## Which fixes a tester has tried
+
+Three testers searched for new bugs, and found 3300 to 3348. Four more then tried to break the fixes on real processes.
+
+| Part | Tried | Only read, or not tried | Found |
+|---|---|---|---|
+| Servers, at 112b00fa | 1424, 3130 to 3134, 3136, 3137, 3141, 3142, 3144, 3146, 3149, 3162, 3163 | 3135, 3138 to 3140, 3143, 3147, 3148 | 3380 to 3383, all new since 0.6 |
+| Python, at edee57b6 | 3061 to 3064, 3066 to 3068, 3070 to 3073, 3075, 3078, and parts of 3076 and 3077 | 3060, 3065, 3069, `%run`, type aliases and conda | 3400 to 3412 |
+| Files, at edee57b6 | Drains, loads and backups under random kills and faults, and 3093, 3095, 3098, 3100, 3102, 3103, 3105, 3106 and 3111 by themselves | 3096, 3097, 3113, 3114, 3119, 3120, and full disks under held parts | 3420 to 3430 |
+| Jobs, at 21775904 | Saves, second copies, restart files and the cluster's trouble, also with 0.6's workers and nodes | Python's libraries, 3009, 3013, 3032, 3034, 3324 | 3440 to 3449 |
+
+Of a hundred everyday Python programs, 98 agreed with a plain run, one was refused, and one was parked (3400).
+
+**No tester has tried** the new protocol of 3145, 3180 to 3190, 3200, or the fixes of the finds from 3300 on.
+
+## Checks that failed
+
+| Check | Outcome |
+|---|---|
+| Eleven records of requests at 138d3f0e, before most fixes: 1,059,043 requests under 129 faults | **Five failed.** They showed 88, 3301, early claims of which three were read and fit 3032, a mistake in a fault, and [two leads](../checks/two-leads-of-0.7.md) that were not reproduced. One forgery of `resumes` was missed. A twelfth run was not judged, since its restore panicked on the tester's mounts. |
+| Python's cases of this and earlier releases | Two of 102 failed on busy cores, `printing_thread_hangs_work` and `children_outlive_killed_supervisor`. Each passed once alone. Nine were left out. |
+| `test_saves.py` and `test_requeue.py` | 33 errors in setup, whose message was not kept. All 34 passed later. |
+| `TestSickFleet` | One of 200 seeds had not ended after 30 minutes. **The test was then changed,** so that its hung workers stop asking after three minutes, and the waits were made to double more gently. |
+| A new row of `verdicts.json` | It parked 10 of 60 jobs. **Its idle worker now polls every 10 ms,** and not every 5 s, as [3321](../bugs/3321-restarted-panics-park-good-jobs.md) tells. |
+| `test_a_worker_that_was_cut_off_starts_none_of_its_lost_jobs` | Eight of 16 runs failed, since one take got 512 of 2,000 jobs, as it may. The test now empties the bag. Why the size varies was not traced. |
+| `TestASaveWhoseClaimEndsDuringItsUploadSaysSo`, `test_on_finish_hears_of_stored_and_lost_results` and the check of the journal's links | Each failed on the main branch for some minutes. The first had a real cause, which was fixed. The second was rewritten for 3322. |
+| Builds | Files vanished from Go's shared cache four times, and one more build failed for an unknown reason. |
+| The case of 3340 | It is outdated, since it expects version 7 beside an old `backup --every`. An amended one passes. |
+| Older cases that cancel over HTTP without `space_id` | At least four now get status 400. The project's own three files were amended, and not run again. |
+
+## Checks that did not run
+
+This is what the fixers report. Each ran the tests of its own packages, and chosen ones of the others.
+
+- The whole simulation, the long fault checks, `models/check.sh` as a whole, and the benchmarks of speed and of the steered screen.
+- Most planted bugs. They still apply, but `copys-failure-costs-a-try` was rewritten and not run.
+- A record of requests by an independent tester on the fixed code.
+- Spin models of the new messages of 3032 and 3044, and of the step of 3428. The simulation has no broken workers.
+- PyTorch's test is skipped in CI, and conda's SA scorer had a stand-in folder. The saves of 20 KB were not timed again after 3162.
+- The tests of 3043 and 3341 were not seen to fail without their fixes, nor were the Python tests of 3101 and of tensors, or the bill's part of 3182. Those of 3046, 3098, 3110, 3426, 3428 and parts of 3190 failed on the old code at an earlier step than their own.
+- There is no test of 3032's advice in large clusters, of an HTTP script's excuse after an outage, or of the new columns of `status`.
+- The cases in `bugs/reported/left` were run by themselves on two cores, with their controls, and not through `bugs/test_open_bugs.py`, which needs four.
+
+## Tests that were changed
+
+| Tests | Second reading |
+|---|---|
+| Saves and copies: `stored_saves_test.go`, `second_copies_test.go`, `httpapi/saves_test.go`, the checker's `resumes`, `faultcheck/load/saves.go` | As strict |
+| `sim/stragglers_test.go` | **Weaker:** one test checked six moves of a late job, and now checks one |
+| `order_test.go`, `retries_test.go`, `leaving_early_test.go` | As strict, but the last overwrites one error |
+| Five replicas after a power cut | **One scenario was dropped,** which hid 3380. `four-return` does not check that the four wait. |
+| The removal of a leader, and a cancel beside a dead shard | As strict |
+| Six expectations of `test_copies_agree.py` | Four are stricter. **"The type of a set" and "the order of sets" are weaker.** |
+| The planted bug `edit-seen-only-by-the-first-row` | The old one was not caught even in 0.6, and the new one is |
+| The tests of bad backups, of histories and of drains' exit codes, `rig/backup_fault.go`, the checker's `history.go` and `members.go`, `overlap_test.go`, `test_tags.py`, the question before a drop, the dashboard's label, and the two Python tests above | **None yet** |
+
+## Leads without a case
+
+- Under a rate of two a second, two jobs that said "later" seemed to take every start from four fresh ones.
+- A job whose value is larger than its space's quota meets trouble in every run.
+- A restart file that meets an output's rotation is refused for good.
+- With two unsound old voters, a move that is given up may stay joint. After one that was given up, `status` still said that a shard had one replica less.
+- A bucket's `Move` no longer compares the copy's size before it deletes the source. `.FILE.drained` in a sticky folder may stop a second user's drain. A rebuilt index would take an instant that 0.6 misdated for the latest.
+- With all leaders on one node, one wrong clock refuses every backup.
+- An old `backup --every` that begins just as the version rises is refused, and its drains wait.
+- A call that uses `optparse` once saw an earlier call's arguments, and a negative NaN once lost its sign.
+- Links of 0.7 s between all nodes served six writes in 14 s.
