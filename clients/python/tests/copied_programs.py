@@ -1369,6 +1369,109 @@ PROGRAMS = {
             open("log", "w").close(), logging.log(25, "")
             return open("log").read()
     """,
+    "sets in a serialiser": """
+        import json
+        config = {"tags": {"acid", "base"}, "rings": frozenset(["five", "six"])}
+        def plain(o): return getattr(o, "__dict__", getattr(o, "__slots__", sorted(o)))
+        def compute(n): return json.dumps(config, default=plain)
+    """,
+    "a set for marshal": """
+        import marshal
+        TAGS = {"acid", "base"}
+        def compute(n): return len(marshal.dumps(TAGS))
+    """,
+    "copies of sets": """
+        import copy
+        SETS = [kind(map(str, range(n))) for n in (4, 18, 70) for kind in (set, frozenset)]
+        def compute(n):
+            ways = copy.deepcopy, copy.copy, lambda each: each.copy()
+            return [list(way(each)) for way in ways for each in SETS]
+    """,
+    "popping a set": """
+        TODO = {f"k{n}" for n in range(100_000)}
+        def compute(n):
+            import zlib
+            left = TODO.copy()
+            return zlib.crc32(" ".join(left.pop() for _ in TODO).encode())
+    """,
+    "sorting a set that has grown": """
+        graph = {"a": {"b", "c"}}
+        def compute(n):
+            graph["a"].add("d")
+            print(graph["a"])
+            return [sorted(graph["a"], reverse=True) for _ in range(99)], max(graph["a"])
+    """,
+    "a set argument that grows": """
+        def grow(tags):
+            tags.add("checked")
+            return sorted([tags.pop() for _ in str(tags).split(",")])
+        def compute(n): return n
+        # WORK
+        with _space.executor(processes=1) as pool:
+            assert pool.submit(grow, {"acid", "base"}).result() == ["acid", "base", "checked"]
+    """,
+    "a library that is changed through a parameter": """
+        import csv
+        def configure(csv): csv.excel.delimiter = ";"
+        configure(csv)
+        def compute(n): return next(csv.reader(["CCO;46,07"], csv.excel))
+    """,
+    "a column with the name of an unused variable": """
+        import pandas
+        mw, FILTERS = [120, 340, 610], ["mw < 500"]
+        frame = pandas.DataFrame({"mw": mw})
+        def compute(n): return [len(frame.query(each)) for each in FILTERS]
+    """,
+    "a very long int": """
+        QUERY = (1 << 16384) // 3
+        BOTH = QUERY, 1
+        def compute(n): return QUERY.bit_count(), BOTH[1]
+    """,
+    "a log filter that a job changes": """
+        import logging
+        class Context(logging.Filter):
+            compound = "none"
+            def filter(self, record):
+                record.compound = self.compound
+                return True
+        context, handler = Context(), logging.FileHandler("log")
+        handler.addFilter(context), logging.basicConfig(handlers=[handler], format="%(compound)s")
+        def compute(n):
+            context.compound = "CCO"
+            open("log", "w").close(), logging.error("")
+            return open("log").read()
+    """,
+    **{
+        f"a log filter with a lock, {use}": f"""
+            import logging, threading
+            stopping = threading.Event()
+            logging.getLogger("monitor").addFilter(lambda record: not stopping.is_set())
+            def compute(n): return logging.getLogger("{name}").error("")
+        """
+        for use, name in [("unused", "dock"), ("used", "monitor")]
+    },
+    "a reloaded module": """
+        import helper, importlib
+        def compute(n): return importlib.reload(helper).FACTOR
+    """,
+    "a class variable in quotes": """
+        from dataclasses import asdict, dataclass
+        from typing import ClassVar
+        def compute(n):
+            @dataclass
+            class Row:
+                unit: "ClassVar[str]" = "nM"
+                value: int = 0
+            return asdict(Row(n))
+    """,
+    "a generator in a spawned pool": """
+        import multiprocessing, random
+        rng = random.Random()
+        def draw(n): return rng.random()
+        def compute(n):
+            with multiprocessing.get_context("spawn").Pool(1) as pool:
+                return pool.map_async(draw, [n]).get(30)
+    """,
     "a namespace in a variable": """
         import helper
         settings = vars(helper)

@@ -43,7 +43,11 @@ print(_json.dumps([_plain, _found]))
 REFUSALS = {
     "a mapped file": "memmap",
     "a manager": "Manager",
-    "the order of sets": "has got new members",
+    "the order of sets": "'ring' has got new members",
+    "a set for marshal": "use pickle",
+    "a log filter with a lock, used": "'stopping'",
+    "a reloaded module": "'helper' is a copy",
+    "a generator in a spawned pool": "'rng' holds a random generator",
     "the type of a set": "isinstance",
     "a constructor that fills a library's table": "'mimetypes.suffix_map'",
     "a constructor that calls a setter": "calendar.setfirstweekday",

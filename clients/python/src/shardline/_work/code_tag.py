@@ -66,4 +66,11 @@ def _constants(reach: Reach) -> Iterator[str]:
         value = value_at(place)
         is_path = isinstance(value, os.PathLike) or (type(value) is str and os.path.isabs(value))
         if is_constant(value) and not is_path:
-            yield f"{program.name_of(place)}={value!r}"
+            yield f"{program.name_of(place)}={_text_of(value)}"
+
+
+def _text_of(value: object) -> str:
+    """Python refuses to write a long int in decimal."""
+    if type(value) is tuple:
+        return f"({', '.join(map(_text_of, value))})"
+    return hex(value) if type(value) is int else repr(value)

@@ -74,6 +74,23 @@ def uses_of(code: CodeType) -> Uses:
     return uses._replace(digest=hashlib.blake2b(ascii(outline).encode(), digest_size=16).digest())
 
 
+@lru_cache(1024)
+def called_name(code: CodeType, offset: int) -> str:
+    """Return the global name that the step at this offset calls, or "" if it calls none."""
+    steps = list(dis.get_instructions(code))
+    last = max(index for index, step in enumerate(steps) if step.offset <= offset)
+    while steps[last].opname in ("PRECALL", "EXTENDED_ARG"):
+        last += 1
+    depth = 0
+    for step in reversed(steps[: last + 1]) if steps[last].opname.startswith("CALL") else ():
+        if step.opcode in _JUMPS:
+            break
+        depth += dis.stack_effect(step.opcode, step.arg)
+        if depth > 0:  # The call's expression starts here.
+            return str(step.argval) if step.opname == "LOAD_GLOBAL" else ""
+    return ""
+
+
 def words_in(text: str) -> list[str]:
     return re.findall(r"[^\W\d]\w*", text)
 

@@ -81,6 +81,7 @@ class Changes:
             for each in texts
             for statement in each.statements
             if (place := self._resolve(name, statement.names))
+            and (not statement.is_local or self._may_hold_module(name, statement.names[0], place))
         ]
         foreign = [each for each in self._all if each.place[0] not in program.own]
         self.seeds = [each for each in foreign if each.name == "random.seed"]
@@ -109,6 +110,11 @@ class Changes:
             joined = f"{home}.{path.pop(0)}"
             home = joined if joined in sys.modules else namespace_of(inner).get("__name__", "")
         return (home, *path) if path else ()
+
+    def _may_hold_module(self, module: str, local: str, target: Place) -> bool:
+        """A local variable is taken for the module of its name only if that has the target."""
+        value = self._program.own[module].get(local, sys.modules.get(local))
+        return is_module(value) and value_at(target) is not MISSING
 
     def affects(self, change: Change, packages: Iterable[str]) -> bool:
         """Return whether code that uses these packages may meet a change."""

@@ -77,7 +77,15 @@ def _is_in_import_statement() -> bool:
 
 class _Finder:
     @staticmethod
-    def find_spec(name: str, folders: Sequence[str] | None, *_: object) -> ModuleSpec | None:
+    def find_spec(
+        name: str, folders: Sequence[str] | None, reloaded: object = None
+    ) -> ModuleSpec | None:
+        if reloaded and name in received and name in loaded and not received[name].text:
+            refusal = (
+                f"the module {name!r} is a copy, which cannot be reloaded, in setup= too; move its "
+                "statements into a function, and call that"
+            )
+            return ModuleSpec(name, _Refuser(name, refusal))
         if name in received:
             path = received[name].path
             return spec_from_file_location(name, path, loader=_Loader(name, path))

@@ -28,7 +28,7 @@ from cloudpickle.cloudpickle import _decompose_typevar, _dynamic_class_reduce, _
 
 from ..._transport.lifecycle import Client
 from ...errors import Invalid
-from . import objects, program, receiver, reruns, sets, tensors
+from . import objects, program, receiver, reruns, sets, settings, tensors
 from .bytecode import uses_of
 from .caches import entries_of
 from .digests import (
@@ -147,6 +147,25 @@ class Parcel:
             and self.reach.program is program.current()
             and all(read() is value for read, value in facts)
         )
+
+
+def of_settings(known: dict[str, object], options: Options) -> Parcel:
+    """A log filter or a record factory that cannot be copied refuses only a job that meets it."""
+    options = options._replace(uses_libraries=False)
+
+    def sendable(hook: object) -> object:
+        try:
+            Parcel(hook, options)
+        except Invalid as refusal:
+            return functools.partial(settings.refuse_record, f"logging needs a hook: {refusal}")
+        return hook
+
+    try:
+        return Parcel(known, options)
+    except Invalid:
+        parcel = Parcel(settings.with_log_hooks(known, sendable), options)
+    parcel.value = known
+    return parcel
 
 
 class Fingerprint:
@@ -295,9 +314,12 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Refuse code that can tell a copy from the original."""
         reach = self.reach
         compared = {name for code, _ in reach.codes for name in uses_of(code).identities}
+        marshals = "marshal" in reach.names and reach.names & {"dump", "dumps"}
         for value, step in self.stand_ins.values():
             if step and type(value).__name__ in compared - {"float"}:
                 raise Invalid("the copy of a set is a subclass, in setup= too; use isinstance")
+            if step and type(value) in sets.KINDS and marshals:
+                raise Invalid("the copy of a set is a subclass, in setup= too; use pickle")
         held = self.memo.copy() if "id" in reach.names else {}
         for _, table in held.values():
             if type(table) is dict and any(type(key) is int and key in held for key in table):
@@ -398,7 +420,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 place = objects.library_name(value)
                 step = _call(receiver.imported, place) if place else _call(float, repr(value))
             elif sets.has_own_order(value):
-                step = _Step(sets.reduce, value, self._subject())
+                is_argument = self._options.are_arguments and not self._inside
+                step = _Step(sets.reduce, value, "" if is_argument else self._subject())
             self.stand_ins[id(value)] = value, step
         step = self.stand_ins[id(value)][1]
         if id(step) in self._held and step:
@@ -594,6 +617,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if reduced := tensors.reduce(value, self._storages, self._parcel.shared):
             return reduced
         self._last += objects.weakly_held(value)
+        if self._options.uses_libraries and (callable(value) or hasattr(kind, "filter")):
+            for spot in settings.spots_of_filter(value):
+                self._last.append(_call(settings.put_filter, value, *spot))
         if not is_programs(kind.__module__):
             if program.is_marker(value) and (place := self._program.markers.get(id(value))):
                 return receiver.imported, (place,)

@@ -38,6 +38,7 @@ from .traps import Absence, Listing, Trap, absence_of
 IN_SETUP = "in the function, or in setup="
 # Code with one of these names may look up the words of a text, any variable of a module that it
 # has, any of its own module, or the classes that a pickle names.
+_READ_BY_DATACLASSES = {"ClassVar", "InitVar", "KW_ONLY"}
 _READS_TEXT = {"eval", "exec", "execute", "from_formula", "get_type_hints", "query", "sql"}
 _READS_MODULES = {"__dict__", "attrgetter", "dir", "getattr", "getmembers", "hasattr", "vars"}
 _READS_GLOBALS = {"eval", "exec", "globals"}
@@ -397,7 +398,7 @@ class Reach(Digester):
         for home in list(self._homes):
             if self._globals & _READS_GLOBALS:
                 self._guess(home, own[home])
-            elif names & _READS_TEXT:
+            elif names & _READS_TEXT or words & _READ_BY_DATACLASSES:
                 self._guess(home, words)
         may_unpickle = self.packages & _UNPICKLERS or "allow_pickle" in words
         if "read_pickle" in names or (may_unpickle and names & {"load", "loads"}):

@@ -14,6 +14,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import cached_property, lru_cache, partial
 from importlib import import_module
+from pathlib import Path
 from types import ModuleType
 from typing import Any, NamedTuple
 
@@ -40,6 +41,8 @@ in_use: list[tuple[Manifest, Sequence[Any]]] = []
 """The settings, `setup`, the function and its arguments, as far as there are any."""
 # Random generators by their IDs, each with its first state and the name of what holds it.
 watched: dict[int, tuple[object, object, str]] = {}
+# The file in which a process that a job has started reports its draw, once there is such a process.
+reports_of_draws: list[Path] = []
 
 
 class Manifest(NamedTuple):
@@ -234,6 +237,11 @@ def _has_text(value: object) -> bool:
 
 def check_generators() -> None:
     """Refuse a job that has drawn from a generator of which other processes have a copy."""
+    for report in reports_of_draws:
+        with suppress(FileNotFoundError):
+            refusal = report.read_text()
+            report.unlink()
+            refusals.refuse(refusal)
     for key, (generator, first_state, name) in list(watched.items()):
         if (state := objects.state_of_generator(generator)) != first_state:
             watched[key] = generator, state, name

@@ -2,10 +2,16 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator
+import copy
+import sys
+from array import array
+from collections.abc import Callable, Iterator
+from operator import methodcaller
+from types import FrameType
 from typing import Any
 
 from .. import refusals
+from .bytecode import called_name, uses_of
 
 
 def has_own_order(value: Any) -> bool:
@@ -18,8 +24,12 @@ def has_own_order(value: Any) -> bool:
 def members_of(value: Any) -> list[object]:
     """A copy that has grown has no order to keep."""
     if isinstance(value, _Copy) and (known := value._in_order()) is not None:
-        return known
-    return list((set if isinstance(value, set) else frozenset).__iter__(value))
+        return list(known)
+    return list(_natively(value))
+
+
+def _natively(value: Any) -> Iterator[object]:
+    return (set if isinstance(value, set) else frozenset).__iter__(value)
 
 
 class _LikeItsBase(type):
@@ -33,40 +43,104 @@ class _LikeItsBase(type):
 
 
 class _Copy:
-    _order: list[object] | None = None
-    _holder = ""
+    """Its state is in slots, since serialisers take whatever has a `__dict__` for an object."""
 
-    def _in_order(self: Any) -> list[object] | None:
-        left = list(filter(self.__contains__, self._order or ()))
-        return left if len(left) == len(self) else None
+    __slots__ = ()
 
-    def __iter__(self) -> Iterator[object]:
-        known = members_of(self) if self._order is None else self._in_order()
-        if known is None:
+    def __new__(cls, *members: Any) -> Any:
+        base: Any = cls.__bases__[-1]
+        made = base.__new__(cls, *members)
+        made._order, made._popped, made._may_have_grown = None, 0, False
+        # A set without a holder may take any order once it has grown.
+        made._holder, made._orders_of_copies = "", (None, None)
+        return made
+
+    def _in_order(self: Any) -> Any:
+        order = self._order
+        if order is None or (len(order) == len(self) and not self._may_have_grown):
+            return order
+        left = list(filter(self.__contains__, order))
+        if len(left) == len(self):
+            self._may_have_grown = False
+            return left
+        if not self._holder:
+            self._order = None
+        return None
+
+    def _for(self: Any, caller: FrameType) -> Iterator[object]:
+        if (known := self._in_order()) is not None:
+            return iter(known)
+        if self._holder and not _ignores_order(caller):
             refusals.refuse(
                 f"a set in {self._holder} has got new members, so its order is not the program's, "
-                "in setup= too; keep it as a dict or a list, or go through a .copy() of it"
+                "in setup= too; keep it as a dict or a list, or go through sorted() of it"
             )
-        return iter(known)
+        return _natively(self)
+
+    def __iter__(self) -> Iterator[object]:
+        return self._for(sys._getframe(1))
 
     def __reduce__(self) -> tuple[Any, ...]:
         return type(self).__bases__[-1], (members_of(self),)
 
     def __repr__(self) -> str:
-        members = "{" + ", ".join(map(repr, self)) + "}"
+        members = "{" + ", ".join(map(repr, self._for(sys._getframe(1)))) + "}"
         text = members if isinstance(self, set) else f"frozenset({members})"
         return text if members != "{}" else f"{type(self).__name__}()"
 
+    def _copied(self: Any, way: int, convert: Callable[[object], object] | None = None) -> Any:
+        """Return a copy in the order that the program's own copy has."""
+        members, order = members_of(self), self._orders_of_copies[way]
+        if order and self._order and len(members) == len(self._order) and self._in_order():
+            members = list(map(members.__getitem__, array("I", order)))
+        members = list(map(convert, members) if convert else members)
+        made = type(self)(members)
+        made._order = members
+        return made
 
-def _pop(copy: Any) -> object:
-    for first in copy:
-        copy.remove(first)
-        return first
-    return set.pop(copy)
+    def copy(self) -> Any:
+        return self._copied(0) if isinstance(self, set) else self
+
+    def __deepcopy__(self, memo: dict[int, object]) -> Any:
+        return self._copied(1, lambda each: copy.deepcopy(each, memo))
 
 
-_Set = _LikeItsBase("set", (_Copy, set), {"pop": _pop})
-_Frozen = _LikeItsBase("frozenset", (_Copy, frozenset), {})
+def _ignores_order(caller: FrameType) -> bool:
+    name = called_name(caller.f_code, caller.f_lasti)
+    has_key = "key" in uses_of(caller.f_code).words  # Members with equal keys keep their order.
+    is_builtin = name not in caller.f_globals
+    return is_builtin and (name == "print" or (name in ("sorted", "min", "max") and not has_key))
+
+
+def _pop(own: Any) -> object:
+    if own._may_have_grown:
+        own._for(sys._getframe(1))
+    while own._order is not None and own._popped < len(own._order):
+        first = own._order[own._popped]
+        own._popped += 1
+        if first in own:
+            own.remove(first)
+            return first
+    return set.pop(own)
+
+
+def _growing(name: str) -> Callable[..., object]:
+    method = getattr(set, name)
+
+    def grow(own: Any, *others: object) -> object:
+        result = method(own, *others)
+        own._may_have_grown, own._popped = True, 0
+        return result
+
+    return grow
+
+
+_STATE = {"__slots__": ("_order", "_popped", "_may_have_grown", "_holder", "_orders_of_copies")}
+_GROWING = "add", "update", "symmetric_difference_update", "__ior__", "__ixor__"
+_METHODS = {"pop": _pop} | {name: _growing(name) for name in _GROWING}
+_Set: Any = _LikeItsBase("set", (_Copy, set), _STATE | _METHODS)
+_Frozen: Any = _LikeItsBase("frozenset", (_Copy, frozenset), _STATE)
+del _Copy.__slots__, _Set.__slots__, _Frozen.__slots__  # Serialisers look for these too.
 KINDS = frozenset({set, frozenset})
 
 
@@ -74,14 +148,29 @@ def reduce(value: Any, holder: str) -> tuple[Any, ...]:
     """A member may refer to its set, so a set is made before its members."""
     members = members_of(value)
     given = None if isinstance(value, set) else members
-    return make, (given,), (members, holder), None, None, fill
+    return make, (given,), (members, holder, _orders_of_copies(value, members)), None, None, fill
+
+
+def _orders_of_copies(value: Any, members: list[object]) -> tuple[bytes | None, ...]:
+    """Return where `copy` and `deepcopy` put the members, if that is elsewhere."""
+    if isinstance(value, _Copy):
+        return None, None
+    ids = list(map(id, members))
+    positions = dict(zip(ids, range(len(ids)), strict=True))
+    orders = (list(map(id, each)) for each in (value.copy(), set(members)))
+    return tuple(
+        None if each == ids else array("I", map(positions.__getitem__, each)).tobytes()
+        for each in orders
+    )
 
 
 def make(members: list[object] | None) -> object:
+    # Before Python 3.14, `copy.copy` calls `set.copy` for whatever equals `set`.
+    getattr(copy, "_copy_dispatch", {})[set] = methodcaller("copy")
     return _Set() if members is None else _Frozen(members)
 
 
-def fill(copy: Any, state: tuple[list[object], str]) -> None:
-    copy._order, copy._holder = state
-    if isinstance(copy, set):
-        copy.update(state[0])
+def fill(made: Any, state: tuple[list[object], str, object]) -> None:
+    made._order, made._holder, made._orders_of_copies = state
+    if isinstance(made, set):
+        set.update(made, state[0])

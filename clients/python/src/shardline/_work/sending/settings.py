@@ -7,8 +7,11 @@ import re
 import sys
 from collections.abc import Callable, Iterator
 from functools import partial
+from importlib import import_module
 from operator import methodcaller
 from typing import Any, NamedTuple
+
+from .. import refusals
 
 
 class Known(NamedTuple):
@@ -242,14 +245,50 @@ def _set_logging(logging: Any, value: Any) -> None:
         logger.handlers += _given_handlers[name]
 
 
-def _handler(logging: Any, to: int | str, *facts: object) -> object:
+def spots_of_filter(value: object) -> Iterator[tuple[str, int | None, int]]:
+    """Yield the logger, the handler if any, and the position of each use of a log filter."""
+    known: Any = _get_logging(sys.modules["logging"]) if "logging" in sys.modules else (0, 0, {})
+    for name, (own, handlers) in known[2].items():
+        for number, facts in (None, own), *enumerate(handlers):
+            yield from ((name, number, at) for at, each in enumerate(facts[-1]) if each is value)
+
+
+def put_filter(value: object, name: str, number: int | None, position: int) -> None:
+    """Have the log use the function's own copy of a filter, which a job may change."""
+    logger = import_module("logging").getLogger(name)
+    owners = [logger] if number is None else _given_handlers.get(name, [])[number : number + 1]
+    for owner in owners:
+        if type(value).__qualname__ in (type(e).__qualname__ for e in owner.filters[position:][:1]):
+            owner.filters[position] = value
+
+
+def with_log_hooks(known: dict[str, Any], replace: Callable[[object], object]) -> dict[str, Any]:
+    """Return the settings with each log filter and the record factory replaced."""
+    if "logging" not in known:
+        return known
+
+    def replaced(facts: Any) -> tuple[object, ...]:
+        return *facts[:-1], list(map(replace, facts[-1]))
+
+    *rest, loggers = known["logging"]
+    loggers = {k: (replaced(own), list(map(replaced, hs))) for k, (own, hs) in loggers.items()}
+    factory = "logging.setLogRecordFactory"
+    return known | {"logging": (*rest, loggers), factory: replace(known[factory])}
+
+
+def refuse_record(refusal: str, *_: object, **__: object) -> None:
+    refusals.refuse(refusal)
+
+
+def _handler(logging: Any, to: int | str, *facts: Any) -> object:
     if isinstance(to, int):
         handler = logging.StreamHandler(sys.stdout if to == 1 else sys.stderr)
     elif os.access(to if os.path.exists(to) else os.path.dirname(to), os.W_OK):
         handler = logging.FileHandler(to, delay=True)
     else:  # The file is on another machine.
         handler = logging.StreamHandler()
-    handler.level, handler.formatter, handler.filters = facts
+    handler.level, handler.formatter, filters = facts
+    handler.filters = filters[:]
     return handler
 
 

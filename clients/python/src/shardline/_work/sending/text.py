@@ -39,6 +39,8 @@ class Statement(NamedTuple):
     """The name of the function around the statement, if there is one."""
     line: int
     """Its first line, or that of a loop around it."""
+    is_local: bool
+    """Whether it starts with a parameter or a local variable."""
 
 
 class Text:
@@ -59,8 +61,8 @@ class Text:
             node, function, loop, local = unread.pop()
             line = loop or getattr(node, "lineno", 0)
             self._note_names(node, function, line)
-            found = (each for each in _changes(node) if each[1][0] not in local)
-            self.statements += (Statement(*each, function, line) for each in found)
+            for action, names in _changes(node):
+                self.statements.append(Statement(action, names, function, line, names[0] in local))
             if isinstance(node, (ast.For, ast.AsyncFor, ast.While)):
                 loop = line
             if isinstance(node, _FUNCTIONS):

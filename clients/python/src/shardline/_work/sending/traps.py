@@ -19,6 +19,8 @@ _OPERATORS = {name for kind in (int, dict, list, set) for name in vars(kind) if 
 _OPERATORS -= {"__class_getitem__", "__doc__", "__getattribute__", "__init__", "__new__"}
 _OPERATORS |= {"__enter__", "__exit__", "__fspath__", "__instancecheck__", "__subclasscheck__"}
 _OPERATORS |= {"__matmul__", "__rmatmul__", "__next__", "__setattr__", "__str__"}
+# A query asks whether a column's namesake is a class, and reads the column in either case.
+_ASKS_FOR_CLASSES = "pandas.core.computation", "_resolve_name"
 
 
 Listing = tuple[list[str], dict[str, object]]
@@ -38,7 +40,9 @@ class Trap:
 
     def __getattribute__(self, name: str) -> object:
         if name == "__class__":  # This answers `isinstance`.
-            if sys._getframe(1).f_globals.get("__package__") == __package__:
+            asker = sys._getframe(1)
+            package = asker.f_globals.get("__package__")
+            if package == __package__ or (package, asker.f_code.co_name) == _ASKS_FOR_CLASSES:
                 return type(self)
             module, kind = type(self).absence.kind
             if found := namespace_of(sys.modules.get(module)).get(kind):
