@@ -16,7 +16,7 @@ A child got the variables that the function's code seemed to reach, and the othe
 | When is the function's parcel opened? | After `setup`, without overwriting what that has assigned. | Opening it first gives the same variables, but an alias of a library's variable that `setup` replaces would keep the library's default. |
 | A variable that cannot be pickled, and that the code surely uses? | It is refused before any job, unless `setup` has made it. | A trap alone is not enough, since a job may catch the `TypeError` of native code. |
 | Namespaces that no module holds? | They get a name from their identity. | cloudpickle gives each pickle its own copy. |
-| The order of a set? | A subclass keeps it. | The analysis of its uses was wrong both ways. The subclass costs `type(x) is set`, which is refused. |
+| The order of a set? | A subclass keeps it. | The analysis of its uses was wrong both ways. Code that asks `type(x) is set` gets a `type` that names the base. Other forms of `is set` are refused. |
 
 ## What was not deleted
 

@@ -1369,6 +1369,14 @@ PROGRAMS = {
             open("log", "w").close(), logging.log(25, "")
             return open("log").read()
     """,
+    "the types of sets in a comprehension": """
+        ALL = {"a", "b"}, frozenset("ab"), [1]
+        def compute(n): return [(type(e) is set, type(e) is not frozenset, type(e)) for e in ALL]
+    """,
+    "the class of a set": """
+        TAGS = {"acid", "base"}
+        def compute(n): return type(TAGS) is set, TAGS.__class__ is set
+    """,
     "sets in a serialiser": """
         import json
         config = {"tags": {"acid", "base"}, "rings": frozenset(["five", "six"])}

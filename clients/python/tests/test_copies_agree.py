@@ -48,7 +48,7 @@ REFUSALS = {
     "a log filter with a lock, used": "'stopping'",
     "a reloaded module": "'helper' is a copy",
     "a generator in a spawned pool": "'rng' holds a random generator",
-    "the type of a set": "isinstance",
+    "the class of a set": "isinstance",
     "a constructor that fills a library's table": "'mimetypes.suffix_map'",
     "a constructor that calls a setter": "calendar.setfirstweekday",
     "a setter in a namesake of a sent function": "calendar.setfirstweekday",

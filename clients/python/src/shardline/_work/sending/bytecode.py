@@ -86,9 +86,37 @@ def called_name(code: CodeType, offset: int) -> str:
         if step.opcode in _JUMPS:
             break
         depth += dis.stack_effect(step.opcode, step.arg)
+        if depth == 0 and step.opname in ("LOAD_METHOD", "LOAD_ATTR"):
+            break
         if depth > 0:  # The call's expression starts here.
             return str(step.argval) if step.opname == "LOAD_GLOBAL" else ""
     return ""
+
+
+def only_asks_type(code: CodeType, kinds: set[str]) -> bool:
+    """Return whether `type` is only called, and only `type(x)` is compared with these by `is`."""
+    steps = [each for each in dis.get_instructions(code) if each.opname not in _PADDING]
+    calls = {
+        index
+        for index, each in enumerate(steps)
+        if each.opname in ("CALL", "CALL_FUNCTION") and each.arg == 1
+        if called_name(code, each.offset) == "type"
+    }
+    uses = [each for each in steps if each.opcode in dis.hasname and each.argval == "type"]
+    compared = {
+        index - 2
+        for index, each in enumerate(steps)
+        if each.opname == "IS_OP" and str(steps[index - 1].argval) in kinds
+    }
+    inner = (only_asks_type(each, kinds) for each in code.co_consts if type(each) is CodeType)
+    return len(uses) == len(calls) and compared <= calls and all(inner)
+
+
+def renamed(code: CodeType, old: str, new: str) -> CodeType:
+    return code.replace(
+        co_names=tuple(new if each == old else each for each in code.co_names),
+        co_consts=tuple(renamed(e, old, new) if type(e) is CodeType else e for e in code.co_consts),
+    )
 
 
 def words_in(text: str) -> list[str]:

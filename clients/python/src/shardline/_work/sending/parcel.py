@@ -256,7 +256,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.cells: dict[int, tuple[CellType, CellType]] = {}
         # The steps that stand for sets and for NaN, which pickle would otherwise handle by itself.
         self.stand_ins: dict[int, tuple[object, _Step | None]] = {}
+        self._names_by_id: dict[str, dict[int, str]] = {}
+        # The code that takes a copied set's type for its base.
+        self.retyped: set[CodeType] = set()
         if after:
+            self.retyped |= after.pickler.retyped
             self.cells |= after.pickler.cells
             self.stand_ins |= after.pickler.stand_ins
         self.views: dict[int, list[Any]] = (
@@ -313,7 +317,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _check_identities(self) -> None:
         """Refuse code that can tell a copy from the original."""
         reach = self.reach
-        compared = {name for code, _ in reach.codes for name in uses_of(code).identities}
+        compared = {
+            n for c, _ in reach.codes if c not in self.retyped for n in uses_of(c).identities
+        }
         marshals = "marshal" in reach.names and reach.names & {"dump", "dumps"}
         for value, step in self.stand_ins.values():
             if step and type(value).__name__ in compared - {"float"}:
@@ -420,13 +426,23 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 place = objects.library_name(value)
                 step = _call(receiver.imported, place) if place else _call(float, repr(value))
             elif sets.has_own_order(value):
-                is_argument = self._options.are_arguments and not self._inside
-                step = _Step(sets.reduce, value, "" if is_argument else self._subject())
+                step = _Step(sets.reduce, value, self._holder(value))
             self.stand_ins[id(value)] = value, step
         step = self.stand_ins[id(value)][1]
         if id(step) in self._held and step:
             self.borrowed.append(value)
         return step and ("same", step)
+
+    def _holder(self, value: object) -> str:
+        """Name a set by a variable of its own if it has one. An argument has no holder."""
+        if not self._inside:
+            return "" if self._options.are_arguments else self._subject()
+        module = self._inside[-1][0]
+        if module not in self._names_by_id:
+            variables = self._program.own.get(module, {}).copy()
+            self._names_by_id[module] = {id(v): k for k, v in reversed(variables.items())}
+        name = self._names_by_id[module].get(id(value))
+        return repr(name_of((module, name))) if name else self._subject()
 
     def _is_own(self, value: Any) -> bool:
         return isinstance(value, (type, FunctionType)) and is_programs(value.__module__)
@@ -513,7 +529,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         arguments = *arguments[:4], tuple(cells) or None
         steps: list[object] = [_call(fill, function, (attributes, facts))]
         if home:
-            arguments = code, _call(receiver.namespace, home), *arguments[2:]
+            sent = None if "type" in function.__globals__ else sets.retyped(code)
+            if sent:
+                self.retyped.add(code)
+                steps.append(_call(sets.provide_type, _call(receiver.namespace, home)))
+            arguments = sent or code, _call(receiver.namespace, home), *arguments[2:]
             used = list(reach.variables_of(code, home))
             if self._unfinished:
                 self._unfinished[-1][1].extend(used)

@@ -6,12 +6,13 @@ import copy
 import sys
 from array import array
 from collections.abc import Callable, Iterator
+from functools import lru_cache
 from operator import methodcaller
-from types import FrameType
+from types import CodeType, FrameType
 from typing import Any
 
 from .. import refusals
-from .bytecode import called_name, uses_of
+from .bytecode import called_name, only_asks_type, renamed, uses_of
 
 
 def has_own_order(value: Any) -> bool:
@@ -55,8 +56,8 @@ class _Copy:
         made._holder, made._orders_of_copies = "", (None, None)
         return made
 
-    def _in_order(self: Any) -> Any:
-        order = self._order
+    def _in_order(self: Any) -> list[object] | None:
+        order: list[object] | None = self._order
         if order is None or (len(order) == len(self) and not self._may_have_grown):
             return order
         left = list(filter(self.__contains__, order))
@@ -68,7 +69,8 @@ class _Copy:
         return None
 
     def _for(self: Any, caller: FrameType) -> Iterator[object]:
-        if (known := self._in_order()) is not None:
+        known: list[object] | None = self._in_order()
+        if known is not None:
             return iter(known)
         if self._holder and not _ignores_order(caller):
             refusals.refuse(
@@ -142,6 +144,23 @@ _Set: Any = _LikeItsBase("set", (_Copy, set), _STATE | _METHODS)
 _Frozen: Any = _LikeItsBase("frozenset", (_Copy, frozenset), _STATE)
 del _Copy.__slots__, _Set.__slots__, _Frozen.__slots__  # Serialisers look for these too.
 KINDS = frozenset({set, frozenset})
+_TYPE = "__shardline_type__"
+
+
+@lru_cache(1 << 12)
+def retyped(code: CodeType) -> CodeType | None:
+    """Return code in which `type(x) is set` holds for a copy, if it asks that in so many words."""
+    kinds = uses_of(code).identities & {"set", "frozenset"}
+    return renamed(code, "type", _TYPE) if kinds and only_asks_type(code, kinds) else None
+
+
+def provide_type(namespace: dict[str, object]) -> None:
+    namespace[_TYPE] = _type_of
+
+
+def _type_of(value: object) -> type:
+    kind = type(value)
+    return kind.__bases__[-1] if type(kind) is _LikeItsBase else kind
 
 
 def reduce(value: Any, holder: str) -> tuple[Any, ...]:
