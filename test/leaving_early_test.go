@@ -96,10 +96,11 @@ func TestSpareWorkersLeaveOnlyAtTheEndAndHandTheirJobsOn(t *testing.T) {
 			require.Never(t, func() bool { return len(left) > 0 }, 3*time.Second, 50*time.Millisecond, "a worker has left too soon")
 
 			_, err := s.Unpause(s.ctx, intJobs)
+			require.NoError(t, err)
 			if obstacle.pattern != nil {
 				_, err = s.Cancel(s.ctx, obstacle.pattern)
+				require.NoError(t, err)
 			}
-			require.NoError(t, err)
 			for range workers - stayers {
 				gone := receive(s, left)
 				require.ErrorIs(t, gone.err, sl.ErrNotNeeded)
