@@ -17,7 +17,7 @@ The worker's own connection still counts in two cases. A time-out may be a wait 
 
 The loop keeps the time of the last report, and not a flag for each run. A child that works through a queue may report for a job before the loop has come to it.
 
-One dead address among several is no trouble, or a third of all bad runs would be excused while a node is down. A client reports a round in which no node answered, a node that accepts and stays silent, and a node's word that it is cut off.
+One dead address among several is no trouble, or a third of all bad runs would be excused while a node is down. The same holds for a frozen one (3443). A client reports a round or a search in which no node answered, and a node's word that it is cut off.
 
 ## Where a retry runs
 

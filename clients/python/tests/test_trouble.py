@@ -1,15 +1,19 @@
 """The cluster's trouble costs a job no try, however its run then ends, and ends no worker."""
 
 import os
+import socket
 import subprocess
 import sys
 import threading
 import time
+from contextlib import suppress
 
 import pytest
 
 import shardline
-from shardline._transport import wire
+from shardline._transport import gate, wire
+from shardline._transport.dial import Dialer
+from shardline._transport.link import Link
 
 JOB = ("job", int)
 
@@ -89,3 +93,30 @@ def test_trouble_does_not_use_up_the_time_for_a_first_job(space, proxy, behind_p
         for job in behind_proxy.jobs(*JOB, until_done=True):
             job.finish()
     assert space.count(*JOB) == (0, 0, 0)
+
+
+@pytest.mark.parametrize("does_another_answer", [True, False])
+def test_a_frozen_node_is_trouble_only_if_no_other_answers(space, proxy, does_another_answer):
+    with socket.create_server(("127.0.0.1", 0)) as frozen:
+        addresses = [f"127.0.0.1:{frozen.getsockname()[1]}"] + [proxy.address] * does_another_answer
+        with pytest.MonkeyPatch.context() as patch, suppress(shardline.ShardlineError):
+            met = []
+            patch.setattr(Link, "meet_trouble", lambda _, trouble: met.append(trouble))
+            patch.setattr(Dialer, "candidates", lambda _: addresses.copy())
+            timeout = 30 if does_another_answer else 2
+            shardline.connect(addresses, space=space.name, timeout=timeout).close()
+    assert bool(met) != does_another_answer
+
+
+@pytest.mark.parametrize("is_the_workers", [True, False])
+def test_an_address_that_never_answers_is_trouble_only_if_the_workers(monkeypatch, is_the_workers):
+    told = []
+    monkeypatch.setenv(gate.VARIABLE, "key:unused")
+    monkeypatch.setattr(gate.Gate, "tell_of_trouble", lambda _, trouble: told.append(trouble))
+    with socket.socket() as deaf:
+        deaf.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{deaf.getsockname()[1]}"
+        monkeypatch.setenv("SHARDLINE_CLUSTER", f"7@{address if is_the_workers else 'other:1'}")
+        with pytest.raises(shardline.ShardlineError):
+            shardline.connect(address, timeout=1)
+    assert bool(told) == is_the_workers

@@ -58,6 +58,8 @@ type Config struct {
 	cluster uint64
 	// gate is from gate.Variable, if this process is a worker's program.
 	gate *gate.Client
+	// isElsewhere says that Addrs has none of that worker's addresses.
+	isElsewhere bool
 }
 
 // Resolve fills in what c leaves open: first from SHARDLINE_ADDR and
@@ -89,6 +91,7 @@ func (c Config) Resolve(credentials string) (Config, error) {
 	c.addrsFile = cmp.Or(c.addrsFile, c.getenv(addrsFileVariable))
 	c.spareAddrs = SplitAddrs(c.getenv(spareAddrsVariable))
 	c.gate = gate.NewClient(c.getenv(gate.Variable))
+	c.isElsewhere = isElsewhere(c.getenv(clusterVariable), c.Addrs)
 	c.trustsLocalUsers = c.getenv(trustVariable) == "1"
 	if c.cluster, err = inheritedCluster(c.getenv(clusterVariable), c.Addrs); err != nil {
 		return c, err

@@ -43,7 +43,8 @@ var (
 func (s *Session) connect(ctx context.Context) (*connection, error) {
 	handshake, pause := minHandshake, time.Duration(0)
 	var last error
-	mayRedirect, hasScouted := !s.config.FixedAddrs, false
+	// A silent node is the cluster's trouble only once no other has answered either.
+	mayRedirect, hasScouted, isOutage := !s.config.FixedAddrs, false, false
 	for hopeless := 0; ctx.Err() == nil; {
 		s.mu.Lock()
 		nodes, first := len(s.addrs), s.stop == nil && s.config.cluster == 0 // a given cluster has been reached before
@@ -67,11 +68,13 @@ func (s *Session) connect(ctx context.Context) (*connection, error) {
 				// This cannot wait for the round's end, since a node that is cut off would still take the old token.
 				hasNewToken = tokenRefused && s.rereadToken()
 			case errors.Is(err, context.DeadlineExceeded):
-				s.meetOutage(err)
 				handshake = min(2*handshake+rand.N(handshake), maxHandshake)
 				if !hasScouted && nodes > 2 {
 					hasScouted = true
-					s.scout(ctx, errors.Is(err, errNoGreeting))
+					isOutage = !s.scout(ctx, errors.Is(err, errNoGreeting))
+				}
+				if isOutage && ctx.Err() == nil {
+					s.meetOutage(err)
 				}
 			}
 			if last == nil || ctx.Err() == nil {
@@ -88,6 +91,7 @@ func (s *Session) connect(ctx context.Context) (*connection, error) {
 			return nil, refusal
 		}
 		if last != nil && !errors.Is(ctx.Err(), context.Canceled) {
+			isOutage = true
 			s.meetOutage(last)
 		}
 		pause = nextBackoff(pause)
@@ -99,7 +103,7 @@ func (s *Session) connect(ctx context.Context) (*connection, error) {
 
 // scout follows a node that was out of reach or frozen. Its whole zone may be gone, and waiting for each of
 // those in turn could take many seconds. So this finds a port that answers, and makes its node the next to try.
-func (s *Session) scout(ctx context.Context, isFrozen bool) {
+func (s *Session) scout(ctx context.Context, isFrozen bool) (hasFound bool) {
 	ctx, cancel := context.WithTimeout(ctx, connectWait)
 	defer cancel()
 	s.mu.Lock()
@@ -109,7 +113,8 @@ func (s *Session) scout(ctx context.Context, isFrozen bool) {
 	if isFrozen {
 		reach = s.dialRunning
 	}
-	if found := dial.Race(ctx, addrs, reach); found.Err == nil {
+	found := dial.Race(ctx, addrs, reach)
+	if found.Err == nil {
 		_ = found.Conn.Close() // It has served its purpose.
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -117,6 +122,7 @@ func (s *Session) scout(ctx context.Context, isFrozen bool) {
 			s.addrs = slices.Concat(s.addrs[at:], s.addrs[:at])
 		}
 	}
+	return found.Err == nil
 }
 
 // dialRunning also awaits a byte, since the kernel accepts connections for a frozen node. Any node answers

@@ -32,9 +32,17 @@ func (s *Session) LastOutage() *Trouble { return s.troubles.lastOutage.Load() }
 
 // MeetTrouble notes one. If this process is a worker's program, it waits until the worker knows, so the caller must not have the lock.
 func (s *Session) MeetTrouble(err error) {
-	if s.troubles.last.Store(&Trouble{err, time.Now()}); s.config.gate != nil {
+	if s.troubles.last.Store(&Trouble{err, time.Now()}); s.config.gate != nil && !s.mayHaveWrongAddrs() {
 		s.config.gate.TellOfTrouble(err)
 	}
+}
+
+// mayHaveWrongAddrs reports whether the job has chosen addresses of its own, at which no node has ever answered.
+// If they are other names for the worker's nodes, the worker meets their outage itself.
+func (s *Session) mayHaveWrongAddrs() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.config.isElsewhere && s.cluster == 0
 }
 
 // meetOutage is MeetTrouble for a call that no node serves.

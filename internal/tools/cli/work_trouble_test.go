@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -81,5 +82,16 @@ func TestAChildThatCannotStartAtAQuotaEndsNoWorker(t *testing.T) {
 		s.awaitFile("refused")
 		s.ok("space", "set", s.space, "--max-bytes", "1MiB")
 		require.Contains(s, worker.exits(0), "1 job finished, 0 failed")
+	}})
+}
+
+func TestAWrongAddressInAJobCostsATry(t *testing.T) {
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = silent.Close() })
+	runAll(t, map[string]func(*shell){"it never answers": func(s *shell) {
+		s.add("a")
+		s.startWithOneTry(`[ $(wc -l < runs) -gt 1 ] || shardline count '("job", ?int)' --timeout 1s --addr ` + silent.Addr().String()).exits(5)
+		require.Equal(s, "run\n", s.read("runs"))
 	}})
 }

@@ -93,13 +93,18 @@ def token_on_file(target: Target) -> str:
 
 def find_cluster(target: Target) -> int | None:
     """Return the cluster of the worker that runs this program, if target shares its addresses."""
-    number, has_addresses, addresses = os.environ.get("SHARDLINE_CLUSTER", "").partition("@")
+    number = os.environ.get("SHARDLINE_CLUSTER", "").partition("@")[0]
     try:
         cluster = int(number or "0", 16) or None
     except ValueError:
         raise errors.Invalid(f"SHARDLINE_CLUSTER is not a cluster's number: {number!r}") from None
-    is_elsewhere = has_addresses and set(addresses.split(",")).isdisjoint(target.addresses)
-    return None if is_elsewhere else cluster
+    return None if is_elsewhere(target) else cluster
+
+
+def is_elsewhere(target: Target) -> bool:
+    """Say whether a worker runs this program, and target has none of its addresses."""
+    _, has_addresses, addresses = os.environ.get("SHARDLINE_CLUSTER", "").partition("@")
+    return bool(has_addresses) and set(addresses.split(",")).isdisjoint(target.addresses)
 
 
 def find_space(name: str | None) -> str:
@@ -190,12 +195,11 @@ class Dialer:
         preferred, self.preferred = self.preferred, ""
         return list(dict.fromkeys((preferred, *order))) if preferred else order
 
-    def running_first(self, addresses: list[str]) -> list[str]:
-        """Reorder addresses after a time-out, since trying a dead zone's in turn takes long."""
-        first = None
+    def find_running(self, addresses: list[str]) -> str | None:
+        """Choose the next address after a time-out, since trying a dead zone's takes long."""
         with contextlib.suppress(OSError, errors.Invalid):
-            first = scout.first_running({each: _split(each) for each in addresses[:_SCOUTED]})
-        return sorted(addresses, key=lambda each: each != first)
+            return scout.first_running({each: _split(each) for each in addresses[:_SCOUTED]})
+        return None
 
     def prefer_once(self, address: str) -> bool:
         """Begin the next round with address, unless the search for a node has been there."""

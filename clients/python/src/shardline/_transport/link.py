@@ -8,6 +8,7 @@ and the connection is looked after while they compute.
 from __future__ import annotations
 
 import math
+import operator
 import os
 import select
 import socket
@@ -28,7 +29,7 @@ from .addresses import AddressBook
 from .backoff import Backoff
 from .call import Call
 from .clock import Clock
-from .dial import Dialer, Target, Untrusted
+from .dial import Dialer, Target, Untrusted, is_elsewhere
 from .engine import SETTLE_SECONDS, Engine
 from .fork import no_fork
 from .gate import Gate
@@ -80,6 +81,7 @@ class Link:
     def __init__(self, target: Target, cluster: int | None, book: AddressBook) -> None:
         self.pid = os.getpid()
         self._gate = Gate.of_this_process()
+        self._is_elsewhere = is_elsewhere(target)
         self._dialer = self._trial_dialer = Dialer(target, cluster, book)
         # It is set while the nodes that a move has named are being tried.
         self._toward_dialer: Dialer | None = None
@@ -155,7 +157,9 @@ class Link:
     def meet_trouble(self, trouble: object) -> None:
         """Note the cluster's trouble, which then costs the running job no try."""
         self._engine.troubled_at = time.monotonic()
-        if self._gate is not None:
+        # If such addresses are other names for the worker's nodes, it meets their outage itself.
+        may_have_wrong_addresses = self._is_elsewhere and not self.connections
+        if self._gate is not None and not may_have_wrong_addresses:
             self._gate.tell_of_trouble(trouble)
 
     def abandon(self, call: Call[Any], on_settled: Callable[[], object]) -> None:
@@ -457,7 +461,8 @@ class Link:
     def _dial(self, delay: float, hello: wire.Message) -> None:
         time.sleep(delay)
         failures: list[Exception] = []
-        untried, has_scouted = self._dialer.candidates(), False
+        # A silent node is the cluster's trouble only once no other has answered either.
+        untried, has_scouted, is_outage = self._dialer.candidates(), False, False
         while untried:
             if self.ended:
                 return
@@ -471,10 +476,12 @@ class Link:
                     continue
                 failures.append(error)
                 self._post(partial(self._engine.disconnected, f"{address}: {error}"))
-                if isinstance(error, TimeoutError):
-                    self._post(self._meet_outage)
                 if isinstance(error, TimeoutError) and len(untried) > 2 and not has_scouted:
-                    untried, has_scouted = self._dialer.running_first(untried), True
+                    running = self._dialer.find_running(untried)
+                    has_scouted, is_outage = True, running is None
+                    untried.sort(key=partial(operator.ne, running))
+                if is_outage:
+                    self._post(self._meet_outage)
             else:
                 self._post(partial(self._connected, hello, *connection))
                 return
