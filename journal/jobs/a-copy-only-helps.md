@@ -27,7 +27,7 @@ This is still a guess, and costs a healthy job one start and one fetch each time
 
 ## A bad job on a hung machine
 
-A hung holder with a bad job looks just like a long, healthy one beside a machine that cannot run it, as for lack of memory. The review counted copies' failures as tries, which parks the healthy job within five quick failures. Here the holder is given up after seven failed copies, at the cost of [at most one try](../bugs/3447-failed-copies-park-a-healthy-job.md), and the doubling waits go with the job. So a healthy job soon gets a run that is long enough, and a bad one is judged by ordinary runs. Workers that have finished nothing need twelve. Without them, a campaign whose only healthy worker is new would never end.
+A hung holder with a bad job looks just like a long, healthy one beside a machine that cannot run it, as for lack of memory. The review counted copies' failures as tries, which parks the healthy job within five quick failures. Here the holder is given up after seven failed copies, at the cost of [at most one try](../bugs/3447-failed-copies-park-a-healthy-job.md), and the doubling waits go with the job. So a healthy job soon gets a run that is long enough, and a bad one is judged by ordinary runs. Workers that have finished nothing need twelve, and so does one that fails alone. Without them, a campaign whose only healthy worker is new would never end.
 
 ## The model of campaigns
 

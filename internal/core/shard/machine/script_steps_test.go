@@ -244,6 +244,9 @@ func (r *scriptRig) claim(s *step) string {
 func (r *scriptRig) copy(s *step) string {
 	holder := r.claimNamed(s.option("of"))
 	c := scriptClaim{shard: holder.shard, space: holder.space, client: r.newSecret(), lease: s.lease()}
+	if name := s.option("worker"); name != "" {
+		c.client = r.claimNamed(name).client
+	}
 	asked := &command.ClaimCopy{Request: r.request(c.space, c.client), Holder: holder.secret, Lease: c.lease, Secret: r.newSecret()}
 	asked.Yields, asked.Ousts, asked.IsProven = !s.is("relieves"), s.is("ousts"), s.is("proven")
 	if name := s.option("replaces"); name != "" {

@@ -212,7 +212,8 @@ func (m *Machine) endsOneOfTwo(claim *Claim, note wire.Note) bool {
 
 // A holder that stays silent while copy after copy fails may be hung, with a job that can only be parked. It may as well be healthy
 // and long, beside a broken machine. So it is given up only when two have failed since the last save, and so many have ended
-// by themselves, with doubling waits that its successor inherits. A worker that has never finished a job is the likelier to be broken.
+// by themselves, with doubling waits that its successor inherits. A worker that has never finished a job is the likelier to be broken,
+// and so is one that has had the last copy too, since its failures may all have one cause in its machine.
 const patienceWithProven, patienceWithUnproven = 6, 11
 
 // answersForFailure returns the claim whose try a failed run uses up. If there is none, it ends that run's claim and returns nil.
@@ -226,7 +227,7 @@ func (m *Machine) answersForFailure(claim *Claim) *Claim {
 	}
 	holder := m.holderOf(claim)
 	pair, patience := m.copies.Of(holder.Secret()), uint32(patienceWithUnproven)
-	if pair.IsProven {
+	if pair.IsProven && pair.Copier != claim.client {
 		patience = patienceWithProven
 	}
 	hadFailed := pair.HasFailed
