@@ -129,3 +129,29 @@ func TestEachFormOfCredentialProcess(t *testing.T) {
 		require.Equal(t, lasts, len(runs) == 1, command)
 	}
 }
+
+// The mock confirms a copy that is shorter than its source.
+func TestAShortCopyKeepsItsSource(t *testing.T) {
+	var isRemoved atomic.Bool
+	mock := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Last-Modified", "Mon, 02 Jan 2006 15:04:05 GMT")
+		w.Header().Set("ETag", `"1"`)
+		switch {
+		case r.Method == http.MethodHead:
+			w.Header().Set("Content-Length", map[string]string{"/lab/hidden": "4", "/lab/part": "3"}[r.URL.Path])
+		case r.Method == http.MethodDelete:
+			isRemoved.Store(true)
+			w.WriteHeader(http.StatusNoContent)
+		case r.Method == http.MethodPut:
+			_, _ = io.WriteString(w, `<CopyPartResult><ETag>"1"</ETag></CopyPartResult>`)
+		case r.URL.Query().Has("uploads"):
+			_, _ = io.WriteString(w, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
+		default:
+			_, _ = io.WriteString(w, `<CompleteMultipartUploadResult><Bucket>lab</Bucket><ETag>"1"</ETag></CompleteMultipartUploadResult>`)
+		}
+	}))
+	defer mock.Close()
+	use(t, mock.URL)
+	require.ErrorContains(t, Move(t.Context(), "s3://lab/hidden", "s3://lab/part"), "3 of the 4 bytes")
+	require.False(t, isRemoved.Load())
+}

@@ -7,6 +7,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"time"
 
@@ -39,6 +40,9 @@ func Move(ctx context.Context, from, to string) error {
 		err = target.copyOnce(ctx, source)
 	}
 	if err == nil {
+		err = target.matchSize(ctx, source)
+	}
+	if err == nil {
 		return source.remove(ctx)
 	}
 	// Stores differ in how they refuse a copy of nothing.
@@ -46,6 +50,21 @@ func Move(ctx context.Context, from, to string) error {
 		if _, gone := source.head(ctx); errors.Is(gone, fs.ErrNotExist) {
 			return nil
 		}
+	}
+	return err
+}
+
+// matchSize checks a copy, unless a reader has taken it away already.
+func (o object) matchSize(ctx context.Context, source object) error {
+	copied, err := o.head(ctx)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	original, err := source.head(ctx)
+	if err == nil && copied.Size != original.Size {
+		return fmt.Errorf("the store has %d of the %d bytes of %s", copied.Size, original.Size, o.key)
 	}
 	return err
 }
