@@ -55,4 +55,4 @@ Timed alone, packing a known function takes 35 µs against 37, and a new lambda 
 | `cachetools.cached`, `pydantic.validate_call`, a `__getattr__` that reads an attribute | Not rebuilt | Equal |
 | `Later` in a `TaskGroup` | Cost a try | Costs none |
 
-Still open: pint's quantities beside their registry, a `yaml.YAMLObject`, `inspect.getsource` of a class and `tqdm.pandas()` park their jobs. loguru's `logger.add` is refused. A tensor made from part of an array does not share its memory.
+Still open: pint's quantities beside their registry, a `yaml.YAMLObject` and `inspect.getsource` of a class park their jobs. loguru's `logger.add` is refused. A tensor made from part of an array does not share its memory.

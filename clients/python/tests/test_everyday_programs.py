@@ -17,8 +17,6 @@ import pytest
 
 # What each refusal names.
 REFUSED = {"global_generator": "'mfpgen'"}
-# The number of the bug that each of these shows.
-KNOWN_BUGS = {"progress_apply": 3400}
 
 OPENING = """\
 import shardline
@@ -67,9 +65,7 @@ def programs():
     text = Path(__file__).with_name("everyday_programs.txt").read_text()
     for heading, body in sections("####", text).items():
         name, call = heading.split(": ", 1)
-        bug = KNOWN_BUGS.get(name)
-        marks = [pytest.mark.xfail(reason=f"bug {bug}", strict=True)] if bug else []
-        yield pytest.param(name, files_of(call, body), id=name, marks=marks)
+        yield pytest.param(name, files_of(call, body), id=name)
 
 
 @pytest.mark.parametrize(("name", "files"), list(programs()))

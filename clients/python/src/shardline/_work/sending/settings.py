@@ -6,6 +6,7 @@ import os
 import re
 import sys
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from functools import partial
 from importlib import import_module
 from operator import methodcaller
@@ -131,6 +132,22 @@ def _set_pandas(pandas: Any, value: dict[str, object]) -> None:
     for name, default in _flatten(_get_pandas(pandas)):
         if chosen.get(name, default) != default:
             pandas.set_option(name, chosen[name])
+
+
+def _get_progress_bars(pandas: Any) -> dict[str, object] | None:
+    """Return the plain options of `tqdm.pandas`, if the program has called it."""
+    method = vars(pandas.Series).get("progress_apply")
+    if getattr(method, "__module__", "") != "tqdm.std":
+        return None
+    cells = dict(zip(method.__code__.co_freevars, method.__closure__, strict=True))
+    options = cells["tqdm_kwargs"].cell_contents if "tqdm_kwargs" in cells else {}
+    return {k: v for k, v in options.items() if type(v) in (bool, int, float, str)}
+
+
+def _set_progress_bars(_: object, options: dict[str, object] | None) -> None:
+    if options is not None:
+        with suppress(ImportError):  # A worker that lacks tqdm can still run other calls.
+            import_module("tqdm").tqdm.pandas(**options)
 
 
 def _set_sklearn(sklearn: Any, value: Any) -> None:
@@ -310,4 +327,5 @@ KNOWN = {
     for name, pairs in _PAIRS.items()
     for getter, setter in pairs
 } | {name: Known(name, *ways) for name, ways in _OTHERS.items()}
+KNOWN["tqdm.pandas"] = Known("pandas", _get_progress_bars, _set_progress_bars)
 KNOWN_LIBRARIES = {each.module.partition(".")[0] for each in KNOWN.values()}
