@@ -21,6 +21,8 @@ import (
 // Job is a job that is held under a lease.
 type Job struct {
 	Tuple []any
+	// Lent is the copy of that which its handler may change, or nil.
+	Lent []any
 	// Failures is how many earlier tries of this job failed or ran out.
 	Failures int
 	Priority int

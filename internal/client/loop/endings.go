@@ -3,6 +3,7 @@ package loop
 import (
 	"cmp"
 	"errors"
+	"reflect"
 	"fmt"
 	"time"
 
@@ -21,7 +22,7 @@ func (l *loop) finish(claim *claimed.Job, effects claimed.Effects, claimNext boo
 	if claim.Terms.Lease.Shared != processIsShared() { // another loop has started or ended
 		terms := *claim.Terms
 		terms.Lease = l.nextLease()
-		claim = &claimed.Job{Tuple: claim.Tuple, Failures: claim.Failures, ID: claim.ID, Terms: &terms}
+		claim = &claimed.Job{Tuple: claim.Tuple, Lent: claim.Lent, Failures: claim.Failures, ID: claim.ID, Terms: &terms}
 	}
 	var unknown error
 	for tries := 0; ; tries++ {
@@ -215,6 +216,10 @@ func (l *loop) report(claim *claimed.Job, outcome Outcome, cause error) {
 	if l.Observe != nil {
 		l.enterCallback()
 		defer l.leaveCallback()
-		l.Observe(Report{claim.Tuple, claim.Failures, outcome, cause, l.space.Name, claim.IsSecondCopy})
+		job := claim.Tuple
+		if claim.Lent != nil && reflect.DeepEqual(claim.Lent, job) { // An observer may tell the runs of equal jobs apart by their memory.
+			job = claim.Lent
+		}
+		l.Observe(Report{job, claim.Failures, outcome, cause, l.space.Name, claim.IsSecondCopy})
 	}
 }

@@ -56,7 +56,7 @@ func (r *Rig) backUp(ctx context.Context, dir string) error {
 		r.Add("backups", 1)
 	} else if left, _ := os.ReadDir(dir); slices.ContainsFunc(left, isNew) {
 		r.Violate(verdict.WholeBackup, "a backup failed (%v) and left %v for %v", failure, left, before)
-	} else if len(left) == 0 {
+	} else if len(left) == 0 && len(before) == 0 {
 		return failure
 	}
 	if err := verifyHistory(r.ctx, dir); err != nil && !errors.Is(err, context.Canceled) {
