@@ -33,7 +33,8 @@ var (
 	// heldReason matches the reasons of a job that waits for a person.
 	heldReason = regexp.MustCompile(`(?i)held|DependencyNeverSatisfied|JobHoldMaxRequeue`)
 	// unfitReason matches those of a job that asks for what its partition, account or QOS never gives to one job.
-	unfitReason = regexp.MustCompile(`^(Partition(TimeLimit|NodeLimit|Config)|BadConstraints|MaxMemPerLimit|(Account|QOS)NotAllowed|` +
+	// PartitionConfig and PartitionNodeLimit are left out, since Slurm also gives them while machines are away.
+	unfitReason = regexp.MustCompile(`^(PartitionTimeLimit|BadConstraints|MaxMemPerLimit|(Account|QOS)NotAllowed|` +
 		`Invalid(Account|QOS)|QOSMin\w+|(Assoc|QOS)Max\w+Per(Job|Node)(Limit)?)$`)
 	// requestVariable matches what a job's environment says of its resources, and siteVariable what tells commands where Slurm is, or names the job.
 	requestVariable = regexp.MustCompile(`^(SLURM|SRUN)_`)

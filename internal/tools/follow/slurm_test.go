@@ -59,7 +59,9 @@ func TestWorkersThatCannotStartAreReplacedAndCountAsFailures(t *testing.T) {
 }
 
 func TestAWorkerThatMayYetStartIsAwaitedWithItsReason(t *testing.T) {
-	for _, row := range []string{"short Priority", "short QOSMaxJobsPerUserLimit", "short,long PartitionTimeLimit"} {
+	for _, row := range []string{
+		"short Priority", "short QOSMaxJobsPerUserLimit", "short,long PartitionTimeLimit", "short PartitionConfig", "short PartitionNodeLimit",
+	} {
 		s := newSite(t, Limits{Slots: 8, Max: 1, Backlog: 1})
 		for range 5 {
 			require.NoError(t, s.Adjust(t.Context(), Demand{Waiting: 8}))
