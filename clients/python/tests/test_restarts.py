@@ -24,3 +24,22 @@ def test_a_restarted_worker_parks_nothing_while_another_works(space):
         assert space.count(*JOB).parked == 0
     crash(space)
     assert space.count(*JOB).parked == 1
+
+
+def test_a_bad_job_is_parked_beside_a_long_run(space):
+    def work():
+        for job in space.jobs(*JOB, tries=2):
+            with job:
+                if job.tuple[1] == 13:
+                    raise RuntimeError("a bad molecule")
+
+    space.out("job", 0)
+    with space.claim(*JOB):
+        space.out("job", 13, priority=1)
+        space.out_many([("job", i) for i in range(100, 103)])
+        for _ in range(30):
+            with pytest.raises(RuntimeError, match="a bad molecule"):
+                work()
+            if space.count(*JOB).parked:
+                break
+        assert space.count(*JOB).parked == 1

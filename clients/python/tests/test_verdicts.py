@@ -117,22 +117,25 @@ class Campaign:
         worker = slot.worker
         health, now, verdict = worker.health, slot.free_at, Verdict.CHARGE
         doubt, streak_id = health.note_failure(failure), health.streak_id
+        aside = 0
         if restart := worker.terms.get("restarts_ms"):
             worker.health = Health(1)
             slot.free_at += restart / 1000
             counts = self.count(now)
             oldest = max(now - each.started_at for each in self.slots if each.holding)
-            fatal = Fatal(job.mark[0], failure.seconds, sum(w.finished for w in self.workers))
+            finished = sum(w.finished for w in self.workers)
+            fatal = Fatal(job.mark[0], now - job.mark[1], job.failures, failure.seconds, finished)
             streak_id = fatal.judge(counts, 1 + len(self.delayed), False, oldest)
             if doubt and streak_id and not health.has_finished:
                 verdict = Verdict.PASS_OVER
+                aside = fatal.delay_seconds(streak_id) if job.is_urgent else 0
         elif doubt:
             counts = self.count(now)
             held, oldest = worker.held + len(self.delayed), 0
             if health.needs_oldest_run(counts, held, now):
                 oldest = max(now - each.started_at for each in self.slots if each.holding)
             verdict = health.judge(doubt, counts, held, False, now, oldest)
-        job.due_at = now + (health.delay_seconds(job) if job.is_urgent else 0)
+        job.due_at = now + max(aside, health.delay_seconds(job) if job.is_urgent else 0)
         if verdict is not Verdict.CHARGE:
             if streak := health.evidence.note_passed_over(job, streak_id):
                 job.mark = streak, now

@@ -5,10 +5,17 @@ import "time"
 // A failure that ends its worker, such as a panic, leaves no streak, and a supervisor starts a broken machine again and again.
 // So all such failures between two of the campaign's successes are one streak, which only the marks of its jobs remember.
 
+// longestFatalDelay is above the pauses that supervisors make between two starts.
+const longestFatalDelay = 10 * time.Minute
+
 // Fatal is a failure that ends a worker which has finished no job.
 type Fatal struct {
 	// Streak is that of the job's [Mark].
 	Streak uint64
+	// MarkAge is the time since the job got that mark.
+	MarkAge time.Duration
+	// New and Urgent are those of a [Failure].
+	New, Urgent bool
 	// Held is the age of the job's claim after the census.
 	Held time.Duration
 	// Finished is that of the [Fleet].
@@ -23,8 +30,12 @@ func (f Fatal) Judge(c *Census) Verdict {
 	streak := fatalStreak(c.Waiting+c.Claimed+c.Parked, f.Finished)
 	othersHold := c.Claimed > c.Own
 	isAlone, outlastsThis := !othersHold && !c.OthersWait, othersHold && c.OldestRun > 2*f.Held
-	if isAlone || f.Streak == streak && !outlastsThis {
+	if isAlone || f.Streak == streak && (!outlastsThis || !f.New) {
 		return Verdict{CostsTry: true}
+	}
+	// An urgent job would be served first again. It is set aside, so that the next worker can finish another and then charge this one.
+	if f.Streak == streak && f.Urgent {
+		return Verdict{Streak: streak, Delay: min(2*max(f.MarkAge, 0), longestFatalDelay)}
 	}
 	return Verdict{Streak: streak}
 }

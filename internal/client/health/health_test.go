@@ -201,7 +201,7 @@ func (c *campaign) judge(w *slot, f Failure) Verdict {
 	}
 	verdict, census := Verdict{CostsTry: true}, c.census(now, w.held)
 	if census.OldestRun = c.oldestRun(now); w.provenRuns == 0 {
-		verdict = Fatal{Streak: f.Mark.Streak, Held: f.Took, Finished: int64(c.finished)}.Judge(census)
+		verdict = Fatal{Streak: f.Mark.Streak, MarkAge: now - f.Mark.At, New: f.New, Urgent: f.Urgent, Held: f.Took, Finished: int64(c.finished)}.Judge(census)
 	}
 	w.Record, verdict.Pause = NewRecord(1), millis(w.RestartsMillis)
 	return verdict

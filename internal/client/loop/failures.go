@@ -121,16 +121,20 @@ func (l *loop) isLastTry(claim *claimed.Job) bool {
 // noteFailure keeps a failure's cause for the loop's error, and describes the failure for its record.
 func (l *loop) noteFailure(claim *claimed.Job, run jobRun, cause error) health.Failure {
 	l.lastFailure.Store(&cause)
-	markAge := l.space.Session.ClusterClock() - time.Duration(claim.PassedOver)*time.Millisecond
 	return health.Failure{
 		Job:     HashJob(claim.Tuple),
 		New:     claim.Failures == 0,
 		LastTry: l.isLastTry(claim),
 		Urgent:  claim.Priority > 0,
-		Mark:    health.Mark{Streak: claim.Streak, At: clock() - markAge},
+		Mark:    health.Mark{Streak: claim.Streak, At: clock() - l.markAge(claim)},
 		Started: run.started,
 		Took:    run.took,
 	}
+}
+
+// markAge returns the time since the job was last passed over.
+func (l *loop) markAge(claim *claimed.Job) time.Duration {
+	return l.space.Session.ClusterClock() - time.Duration(claim.PassedOver)*time.Millisecond
 }
 
 // census counts the campaign's jobs, or returns nil.

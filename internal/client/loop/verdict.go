@@ -124,7 +124,10 @@ func (l *loop) endPanicked(claim *claimed.Job, cause error) error {
 		return l.fail(claim, cause, 0)
 	}
 	fleet, census := l.survey(claim), l.censusWith(func(c *health.Census) bool { return c.Claimed > c.Own })
-	verdict := health.Fatal{Streak: claim.Streak, Held: clock() - claim.Arrived, Finished: fleet.Finished}.Judge(census)
+	verdict := health.Fatal{
+		Streak: claim.Streak, MarkAge: l.markAge(claim), New: claim.Failures == 0, Urgent: claim.Priority > 0,
+		Held: clock() - claim.Arrived, Finished: fleet.Finished,
+	}.Judge(census)
 	if !verdict.CostsTry {
 		return l.passOver(claim, cause, verdict)
 	}

@@ -11,11 +11,17 @@ from typing import NamedTuple
 from .._requests.operations import Counts
 
 _HALF = 1 << 30
+# This is above the pauses that supervisors make between two starts.
+_LONGEST_DELAY_SECONDS = 600
 
 
 class Fatal(NamedTuple):
     # The streak that last passed the job over, or 0.
     streak: int
+    # The time since then.
+    mark_age: float
+    # The tries that the job has lost.
+    failures: int
     # The age of the job's claim after the counts.
     held_seconds: float
     # How many of the campaign's jobs are finished.
@@ -28,4 +34,11 @@ class Fatal(NamedTuple):
         others_hold = counts.claimed > held
         is_alone = not (others_hold or others_wait)
         outlasts_this = others_hold and oldest_run > 2 * self.held_seconds
-        return 0 if is_alone or (self.streak == streak and not outlasts_this) else streak
+        may_wait = outlasts_this and self.failures <= 1  # rule 2 takes one on any machine
+        return 0 if is_alone or (self.streak == streak and not may_wait) else streak
+
+    def delay_seconds(self, streak: int) -> float:
+        """Return how long to set aside an urgent job, which the next worker would get first."""
+        if self.streak != streak:
+            return 0
+        return min(2 * max(self.mark_age, 0), _LONGEST_DELAY_SECONDS)

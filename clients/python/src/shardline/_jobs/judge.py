@@ -30,8 +30,9 @@ class Judge:
         self._campaign = campaign
         self._tries = campaign.options.terms.get("tries", wire.DEFAULT_TRIES)
         self._last_reason = ""
-        # The streak with which `weigh_fatal` passes a job over, until that is done.
+        # The streak and delay with which `weigh_fatal` passes a job over, until that is done.
         self._fatal_streaks: dict[ClaimID, int] = {}
+        self._fatal_delays: dict[ClaimID, float] = {}
 
     @property
     def has_streak(self) -> bool:
@@ -114,9 +115,12 @@ class Judge:
         elif counts.waiting == 0:
             others_wait = yield from survey.has_waiters(*where)
         finished = yield from survey.count_finished(*where)
-        fatal = Fatal(job.streak, time.monotonic() - started_at, finished)
+        now = time.monotonic()
+        mark_age = now - job.passed_over_at
+        fatal = Fatal(job.streak, mark_age, job.failures, now - started_at, finished)
         if streak := fatal.judge(counts, held, others_wait, oldest_run):
             self._fatal_streaks[job.claim] = streak
+            self._fatal_delays[job.claim] = fatal.delay_seconds(streak) if job.priority > 0 else 0
         return Verdict.PASS_OVER if streak else Verdict.CHARGE
 
     def _excuse_removed(self, counts: Counts | None) -> Steps[None]:
@@ -137,6 +141,7 @@ class Judge:
     def aside_millis(self, job: Claimed) -> int:
         """Return how long a failed job must be delayed, so as not to block lower priorities."""
         delay = self._health.delay_seconds(job.identity) if job.priority else 0
+        delay = max(delay, self._fatal_delays.pop(job.claim, 0))
         self._campaign.expect_job_in(delay)
         return round(1000 * delay)
 
