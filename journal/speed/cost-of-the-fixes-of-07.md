@@ -1,0 +1,26 @@
+# What the first fixes of 0.7 cost
+
+Release 0.6 (8aa5356f) and 21775904 took turns on 32 cores that ran nothing else, three runs each. Every run checked its answers. The host took processor time from some runs, which the first row shows, and that moved the figures more than the code did.
+
+| | 0.6 | 21775904 |
+|---|---|---|
+| Processor seconds lost to the host | 10; 1; 192 | 24; 159; 302 |
+| Go's loop, thousand jobs a second (`campaign --form work --workers 200`) | 377; 657; 206 | 472; 513; **115** |
+| Plain operations, thousands a second (`single --read --workers 2000`) | 216; 250; 100 | 204; 205; **58** |
+| Tuples of 1 MiB, MiB a second | 464; 523; 332 | 486; 506; **222** |
+| Uneven jobs, % of time lost | 1.04; 1.02; 1.20 | 1.06; 1.04; **4.85** |
+| 10,000 saves a second, server cores | 1.78; 1.67; 1.88 | 1.80; 1.87; 2.05 |
+| Futures a second | 5,534; 6,760; 6,678 | 5,555; 6,145; 4,443 |
+| A future's round trip, ms | 4.5; 3.4; 4.7 | **5.4; 5.0; 5.8** |
+| Python's `work` with four children, thousand jobs a second | 74; 79; 60 | 72; 63; 54 |
+| Claim and finish of a tiny job in Go, ms | 3.9; 3.0; 4.0 | 4.2; 8.2; 4.1 |
+| The same in Python | 4.9; 3.6; 4.8 | 4.8; 11; 4.8 |
+| The same over HTTP | 5.0; 3.6; 5.2 | 4.8; 11; 4.5 |
+| The same with 1 MiB over HTTP | 17; 11; 15 | 14; 14; 15 |
+| The same, tiny, by the command | 56; 51; 59 | 55; 59; 59 |
+| `load` of 50,000 rows, ms | 164; 141; 155 | 160; 130; 172 |
+| `export` of 50,000 rows, ms | 77; 69; 89 | 81; 80; 92 |
+
+Only the first pair had a like host. In it, plain operations were 6% slower, Python's `work` 3% slower, and Go's loop 25% faster. A future's round trip was slower in every pair, and the rule for sending functions is the likely cause. None of this is settled, so it needs a quiet host.
+
+**Not timed:** the rate of scripts and of a lone Python slot, whose rows ran out of time on both sides, and the fixes after 21775904. Those include a copy of each job's tuple in Go's `Work`, the permits of rates, and the charge of a batch for its notes.
