@@ -3,8 +3,8 @@ package loop
 import (
 	"cmp"
 	"errors"
-	"reflect"
 	"fmt"
+	"reflect"
 	"time"
 
 	"github.com/shardline/shardline/internal/client/claimed"
