@@ -117,7 +117,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3146 | Other | [Fixed](../bugs/3146-moves-pass-a-quota.md) in 0.7 |
 | 3147 | Other | [Fixed](../bugs/3147-small-log-disk-takes-no-replica.md) in 0.7 |
 | 3148 | Other | [Fixed](../bugs/3148-recovery-leaves-claims-refused.md) in 0.7 |
-| 3149 | Other | [Fixed](../bugs/3149-lost-last-page-loses-its-scan.md) in 0.7 |
+| 3149 | Other | [Partly fixed](../bugs/3149-lost-last-page-loses-its-scan.md): since 3381, only for the latest 16 finished scans of a bag |
 | 3152 | Loss | [Open](../requests/late-requests.md#what-is-left); the only known fix breaks every HTTP program |
 | 3160 | Loss | Open, with a case in `bugs/reported/limits` |
 | 3161 | Hang | Open, with a case in `bugs/reported/limits` |
@@ -148,8 +148,8 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3303 | Hang | [Fixed](../bugs/3303-slow-links-never-connect.md) in 0.7 |
 | 3304 | Loss | [Fixed](../bugs/3304-slow-link-costs-running-jobs.md) in 0.7 |
 | 3320 | Wrong answer | [Fixed](../bugs/3320-changed-job-spoils-its-record.md) in 0.7 |
-| 3321 | Loss | [Fixed](../bugs/3321-restarted-panics-park-good-jobs.md) in 0.7 beside a healthy worker |
-| 3322 | Loss | [Fixed](../bugs/3322-maximum-age-parks-good-jobs.md) in 0.7 |
+| 3321 | Loss | [Fixed](../bugs/3321-restarted-panics-park-good-jobs.md) in 0.7 beside a healthy worker, and narrowed by 3460 |
+| 3322 | Loss | [Fixed](../bugs/3322-maximum-age-parks-good-jobs.md) in 0.7, but for 3462 |
 | 3323 | Wrong answer | [Fixed](../bugs/3323-bad-jobs-stop-a-batch-worker.md) in 0.7 |
 | 3324 | Other | [Fixed](../bugs/3324-save-at-the-notice-is-missed.md) in 0.7 |
 | 3325 | Wrong answer | [Fixed](../bugs/3325-finish-and-claim-misses-earlier-results.md) in 0.7 |
@@ -165,23 +165,24 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3370 | Hang | [Fixed](../bugs/3370-goexit-leaves-a-job-claimed.md) in 0.7 |
 | 3371 | Wrong answer | [Fixed](../bugs/3371-null-cursor-takes-one-batch.md) in 0.7 |
 | 3372 | Hang | [Open](3372-wrong-address-in-a-handler.md) |
-| 3380 | Loss | Open |
-| 3381 | Other | Open |
-| 3382 | Hang | Open |
-| 3383 | Other | Open |
-| 3400 | Other | Open |
-| 3401 | Wrong answer | Open |
-| 3402 | Wrong answer | Open |
-| 3403 | Other | Open |
-| 3404 | Other | Open |
-| 3405 | Wrong answer | Open |
-| 3406 | Other | Open |
-| 3407 | Crash | Open |
-| 3408 | Wrong answer | Open |
-| 3409 | Other | Open |
-| 3410 | Wrong answer | Open |
-| 3411 | Wrong answer | Open |
-| 3412 | Wrong answer | Open |
+| 3380 | Loss | [Fixed](../bugs/3380-vouching-discards-answers.md) in 0.7 |
+| 3381 | Other | [Fixed](../bugs/3381-finished-scans-slow-updates.md) in 0.7 |
+| 3382 | Hang | [Fixed](../bugs/3382-move-after-finished-scans-floods-memory.md) in 0.7 |
+| 3383 | Other | [Fixed](../bugs/3383-few-retried-jobs-slow-a-bag.md) in 0.7, but for notes that the index lacks |
+| 3384 | Hang | [Fixed](../bugs/3384-abandoned-move-stays-joint.md) in 0.7 for an unsound successor; it was shown only in a simulation |
+| 3400 | Other | [Fixed](../bugs/3400-tqdm-pandas-parks.md) in 0.7 |
+| 3401 | Wrong answer | [Fixed](../bugs/3401-set-copy-has-attributes.md) in 0.7 |
+| 3402 | Wrong answer | [Fixed](../bugs/3402-copy-of-a-set-loses-its-order.md) in 0.7 for `copy` and `deepcopy`; other new sets are 531 |
+| 3403 | Other | [Partly fixed](../bugs/3403-set-copy-is-slow.md): `pop` is fast, and `isdisjoint` is not |
+| 3404 | Other | [Fixed](../bugs/3404-grown-set-is-refused.md) in 0.7 |
+| 3405 | Wrong answer | [Fixed](../bugs/3405-library-changed-through-a-parameter.md) in 0.7 |
+| 3406 | Other | [Fixed](../bugs/3406-query-column-meets-a-trap.md) in 0.7 for pandas |
+| 3407 | Crash | [Fixed](../bugs/3407-long-int-breaks-the-tag.md) in 0.7 |
+| 3408 | Wrong answer | [Fixed](../bugs/3408-log-filter-is-another-object.md) in 0.7 for filters that are objects |
+| 3409 | Other | [Fixed](../bugs/3409-unused-log-filter-refuses.md) in 0.7 |
+| 3410 | Wrong answer | [Fixed](../bugs/3410-reload-does-nothing.md) in 0.7, by a refusal |
+| 3411 | Wrong answer | [Fixed](../bugs/3411-classvar-is-a-trap.md) in 0.7 |
+| 3412 | Wrong answer | [Fixed](../bugs/3412-spawned-pools-draw-alike.md) in 0.7, by a refusal |
 | 3420 | Wrong answer | [Fixed](../bugs/3420-sd-file-of-06-is-loaded-twice.md) in 0.7 |
 | 3421 | Other | [Fixed](../bugs/3421-half-done-sd-load-is-refused.md) in 0.7 |
 | 3422 | Wrong answer | [Fixed](../bugs/3422-sd-items-load-as-missing.md) in 0.7 |
@@ -193,16 +194,23 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3428 | Loss | [Fixed](../bugs/3428-drain-deletes-held-parts.md) in 0.7 |
 | 3429 | Wrong answer | [Fixed](../bugs/3429-sd-without-comment-line.md) in 0.7 |
 | 3430 | Other | [Fixed](../bugs/3430-stopped-follower-exits-with-3.md) in 0.7 |
-| 3440 | Loss | Open |
-| 3441 | Loss | Open |
-| 3442 | Loss | Open |
-| 3443 | Hang | Open |
-| 3444 | Other | Open |
-| 3445 | Loss | Open |
-| 3446 | Loss | Open |
-| 3447 | Other | Open |
-| 3448 | Other | Open |
-| 3449 | Other | Open |
+| 3431 | Loss | [Fixed](../bugs/3431-move-does-not-compare-sizes.md) in 0.7; it was shown only with a mock store |
+| 3440 | Loss | [Fixed](../bugs/3440-promoted-copy-keeps-its-first-save.md) in 0.7 |
+| 3441 | Loss | [Fixed](../bugs/3441-trouble-takes-back-a-save.md) in 0.7 |
+| 3442 | Loss | [Fixed](../bugs/3442-program-fed-by-a-pipe.md) in 0.7, unless the program keeps up with its feeder |
+| 3443 | Hang | [Fixed](../bugs/3443-frozen-node-keeps-a-bad-job-from-parking.md) in 0.7 |
+| 3444 | Other | [Fixed](../bugs/3444-slow-script-is-never-handed-on.md) in 0.7 |
+| 3445 | Loss | [Fixed](../bugs/3445-filter-in-a-function.md) in 0.7 for a filter that waits in a read |
+| 3446 | Loss | [Fixed](../bugs/3446-preemption-takes-back-a-save.md) in 0.7 |
+| 3447 | Other | [Partly fixed](../bugs/3447-failed-copies-park-a-healthy-job.md): a healthy run is given up later |
+| 3448 | Other | [Fixed](../bugs/3448-failing-copy-overtakes-a-run.md) in 0.7 for a run's ending |
+| 3449 | Other | Open, with a case in `bugs/reported/left`; [taking back a write](../bugs/2461-failed-run-takes-back-a-write.md) is an ordinary save, which ends the copy |
+| 3450 | Hang | [Fixed](../bugs/3450-wrong-address-in-a-job-is-excused.md) in 0.7, but for 3372 |
+| 3451 | Hang | Unchanged, and only read: a state or write above its space's whole quota is excused until that is raised, as the rule of the cluster's trouble says |
+| 3460 | Hang | [Fixed](../bugs/3460-bad-job-kills-restarted-workers.md) in 0.7, unless no worker meets the job after a success |
+| 3461 | Other | [Fixed](../bugs/3461-follow-gives-up-on-an-empty-partition.md) in 0.7 |
+| 3462 | Other | Open, with a case in `bugs/reported/left`; the loop judges a run only once its handler has returned |
+| 3480 | Loss | [Fixed](../bugs/3480-last-look-misses-printed-results.md) in 0.7 |
 | 2990, 2991 | Other | [Open](../checks/record-of-the-release-0.6.md#the-checkers-own-mistakes), in the second checker only |
 | 2920 | Hang | [Fixed](../bugs/2920-new-processes-outlast-an-urgent-jobs-delay.md) in 0.6 |
 | 2890 | Other | [Fixed](release-0.6.md#the-documented-programs-of-05) in 0.6 |

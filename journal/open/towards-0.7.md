@@ -21,15 +21,16 @@ This began at 8aa5356f, which is release 0.6, with 133 new bugs from testers and
 | Bug | Change |
 |--:|---|
 | 3000, 3001 | A job whose state cannot be loaded is parked, and no longer starts over by itself. |
-| 3002 | A save with a stale serial is refused. `shadowed` is gone, and an overtaken run gets `claim_lost`. |
+| 3002 | A save with a stale serial is refused. An overtaken run gets `claim_lost`, and only a copy's tentative save gets `shadowed`. |
 | 3008 | A stop loses the saves of its last second. |
 | 3009, 3013, 2460 | A save is refused if it lacks an earlier output, leads out of its folder, or stands behind a filter. |
 | 2461 | A failed run repeats its last step if that was written in place. |
+| 3014, 3447 | A first run that saves nothing is given up after 7 or 12 failed copies, even if it is healthy. |
 | 3015 | The last try parks a job at once, and stops its copy. |
 | 3030, 3031 | A bad job that meets trouble in every run is not parked until that ends. |
 | 3033, 3047 | A worker stays while only the catalog answers, and one of futures keeps trying a wrong address. |
 | 3034 | A future that raises waits for a busy worker, and for ever if that worker's calls hang. |
-| 3060 to 3078 | Calls have a new format, every derived tag changes, and more programs are refused. `type(x) is set` worked in 0.6. 531 grows by two narrow guesses about setters. |
+| 3060 to 3078 | Calls have a new format, every derived tag changes, and more programs are refused. A library's own `type(x) is set` is false for a copied set. 531 grows by two narrow guesses about setters. |
 | 3066 | A call that names `argv` stores the program's arguments in the space. |
 | 3093, 3096, 3097 | An export refuses a drained file, and a backup refuses another branch or clocks that disagree. |
 | 3101, 3104, 3424 | `--again` keeps a name's shape, an SD export refuses what it cannot write, and more namesakes are compared. |
@@ -41,10 +42,13 @@ This began at 8aa5356f, which is release 0.6, with 133 new bugs from testers and
 | 3136, 1424 | A cancel's count can be short: 60 of 80 in the case of 3136. |
 | 3145 | While shards are down, a wide bag gets only the live shards' part of its rate. In a partition, each side may start the one job beyond the rate. |
 | 3146 | A move is refused at its target's quota. |
+| 3149, 3381 | A last page can be asked for again after 10 s only for the latest 16 finished scans of a bag. |
 | 3186 | `follow` cancels a worker that was held by hand. |
 | 3301, 3302 | A name keeps `wrong_tag` and the refusals of members and saved jobs. A drain of 0.6 that meets one stays refused. |
 | 3322 | A run at its maximum age fails or is released, and its result is dropped. |
 | 3340, 3345 | The cluster version waits for the program of continuous backups, and `recover` needs the new program. |
+| 3410, 3412 | Reloading a copied module is refused, and so is a spawned pool that draws from the program's generator. |
+| 3442 | A program that keeps up with its feeder cannot save, though it could in 0.6. |
 
 ## What the fixes cost
 
@@ -66,15 +70,23 @@ Only the figures given here were measured, mostly once and on busy cores. The fi
 | 3143 | An HTTP claim that was given up, and wins late, runs out and is not released. |
 | 3145 | A wide bag with a rate makes a call and a read barrier on each shard every 0.4 s while it is in use. A shard's share is unused for 1.5 s after an election. |
 | 3146 | A move under a quota may need a second booking for a batch. |
-| 3149, 3163 | A finished scan's view stayed for ten minutes, and a bag with over 512 tried jobs had small batches. Those became 3381 to 3383. |
+| 3149, 3163 | A finished scan's view stayed for ten minutes, and a bag with over 512 tried jobs had small batches. Those became 3381 to 3383. Now 16 views of a bag stay, and only batches with tried jobs are small, unless the index lacks their notes. |
 | 3180 to 3185 | A comparison for each log entry and finished job, and an `rdp` for each report of a loop that waits under a pause or a rate. |
 | 3301, 3302 | A refused name keeps a record until its space is emptied. A resent open take's refusal takes up to two more round trips. |
 | 3303, 3304 | A try at a dead port lasts up to 3.25 s, where libraries took 2.5 s and nodes 1.5 s. |
 | 3320 to 3323 | Go's `Work` copies each job's tuple, and has a timer for each run with a maximum age. A frozen worker's job returns a second later. |
+| 3380 | After vouching, a shard waits until the node with the longest log is vouched for too. |
+| 3383 | A step of a move or cancel makes a binary search for each tuple. |
+| 3401 to 3412 | Sending a set copies it twice more, and its `add` and `update` run in Python. Pickling a callable object looks through the loggers. |
+| 3431 | A part in a bucket takes two more HEAD requests. |
+| 3440, 3444 | A copy's large first state is uploaded again at each offer. Handing a job on loses up to the signal grace's work. |
+| 3443, 3450 | With all nodes silent, a run is excused only after some seconds. Time at one frozen node counts towards a time limit, and a job that never reaches a second cluster loses a try. |
+| 3447 | With one healthy worker, a bad job on a hung machine takes up to 32 times as long to be parked. |
+| 3460, 3461 | A good job that has lost a try can lose the rest to a restarted broken worker. A worker that asks Slurm for too many nodes is awaited for ever, with its reason in the log. |
 
 ## Which fixes a tester has tried
 
-Three testers searched for new bugs, and found 3300 to 3348. Four more then tried to break the fixes on real processes.
+Three testers searched for new bugs, and found 3300 to 3348. Five more then tried to break the fixes on real processes.
 
 | Part | Tried | Only read, or not tried | Found |
 |---|---|---|---|
@@ -82,10 +94,11 @@ Three testers searched for new bugs, and found 3300 to 3348. Four more then trie
 | Python, at edee57b6 | 3061 to 3064, 3066 to 3068, 3070 to 3073, 3075, 3078, and parts of 3076 and 3077 | 3060, 3065, 3069, `%run`, type aliases and conda | 3400 to 3412 |
 | Files, at edee57b6 | Drains, loads and backups under random kills and faults, and 3093, 3095, 3098, 3100, 3102, 3103, 3105, 3106 and 3111 by themselves | 3096, 3097, 3113, 3114, 3119, 3120, and full disks under held parts | 3420 to 3430 |
 | Jobs, at 21775904 | Saves, second copies, restart files and the cluster's trouble, also with 0.6's workers and nodes | Python's libraries, 3009, 3013, 3032, 3034, 3324 | 3440 to 3449 |
+| The later fixes, at 115abbf0 | 3145, 3186, 3321, 3322 | 3187, 3188, 3303, 3323, and late copies for 3301 | 3460 to 3462, of which two were new since 0.6 |
 
-Of a hundred everyday Python programs, 98 agreed with a plain run, one was refused, and one was parked (3400).
+Of a hundred everyday Python programs, 98 agreed with a plain run, one was refused, and one was parked. That was 3400, and it passes now.
 
-**No tester has tried** the new protocol of 3145, 3180 to 3190, 3200, or the fixes of the finds from 3300 on.
+**No tester's report covers** 3180 to 3185, 3189, 3190, 3200, or the other fixes of the finds from 3300 on. Nobody has tried to break those from 3380 on.
 
 ## Checks that failed
 
@@ -98,7 +111,11 @@ Of a hundred everyday Python programs, 98 agreed with a plain run, one was refus
 | A new row of `verdicts.json` | It parked 10 of 60 jobs. **Its idle worker now polls every 10 ms,** and not every 5 s, as [3321](../bugs/3321-restarted-panics-park-good-jobs.md) tells. |
 | `test_a_worker_that_was_cut_off_starts_none_of_its_lost_jobs` | Eight of 16 runs failed, since one take got 512 of 2,000 jobs, as it may. The test now empties the bag. Why the size varies was not traced. |
 | `TestASaveWhoseClaimEndsDuringItsUploadSaysSo`, `test_on_finish_hears_of_stored_and_lost_results` and the check of the journal's links | Each failed on the main branch for some minutes. The first had a real cause, which was fixed. The second was rewritten for 3322. |
-| Builds | Files vanished from Go's shared cache four times, and one more build failed for an unknown reason. |
+| Builds | Files vanished from Go's shared cache at least five times, and one more build failed for an unknown reason. |
+| The fault check | The first fix of [3320](../bugs/3320-changed-job-spoils-its-record.md) broke it. The fix was mended, and the check is as it was. |
+| `TestRestartFiles` | It failed once on busy cores, which was [3480](../bugs/3480-last-look-misses-printed-results.md). |
+| `TestBuckets` | After the fix of 3431, it did not end within 150 s at a load of 80. Seven of its groups passed. Two Python tests had errors in setup then, probably from a slow build, and passed later. |
+| The case of 3403 | It still fails, at 0.226 s against 0.2 s. |
 | The case of 3340 | It is outdated, since it expects version 7 beside an old `backup --every`. An amended one passes. |
 | Older cases that cancel over HTTP without `space_id` | At least four now get status 400. The project's own three files were amended, and not run again. |
 
@@ -109,32 +126,38 @@ This is what the fixers report. Each ran the tests of its own packages, and chos
 - The whole simulation, the long fault checks, `models/check.sh` as a whole, and the benchmarks of speed and of the steered screen.
 - Most planted bugs. They still apply, but `copys-failure-costs-a-try` was rewritten and not run.
 - A record of requests by an independent tester on the fixed code.
-- Spin models of the new messages of 3032 and 3044, and of the step of 3428. The simulation has no broken workers.
+- Spin models of the new messages of 3032 and 3044, of the step of 3428, of the floor of 3380, and of the tentative saves and free giving up of 3440 and 3447. The simulation has no broken workers.
 - PyTorch's test is skipped in CI, and conda's SA scorer had a stand-in folder. The saves of 20 KB were not timed again after 3162.
 - The tests of 3043 and 3341 were not seen to fail without their fixes, nor were the Python tests of 3101 and of tensors, or the bill's part of 3182. Those of 3046, 3098, 3110, 3426, 3428 and parts of 3190 failed on the old code at an earlier step than their own.
 - There is no test of 3032's advice in large clusters, of an HTTP script's excuse after an outage, or of the new columns of `status`.
-- The cases in `bugs/reported/left` were run by themselves on two cores, with their controls, and not through `bugs/test_open_bugs.py`, which needs four.
+- After the fixes from 3380 on, their authors ran neither the upgrade tests nor the fault check, and only some of Python's copied programs. Two variants of 3460's case did not run on its final code.
+- The cases of 3045, 3152, 3182, 3190 and 3372 showed their bugs, and passed with their controls. They ran by themselves on two cores, and not through `bugs/test_open_bugs.py`, which needs four.
+- **Five cases in `bugs/reported/left` were added without a run.** Those of 3449 and 3462 are their testers'. That of 3403 makes ten times its tester's calls, and that of 3447 has a job of 500 s for 100 s, so that each shows what is left. That of 3149 is new.
+- What is left of 3100, 3321, 3383, 3402, 3408, 3442, 3445, 3448 and 3460 has no case. The manual or the known issues state it.
 
 ## Tests that were changed
 
 | Tests | Second reading |
 |---|---|
 | Saves and copies: `stored_saves_test.go`, `second_copies_test.go`, `httpapi/saves_test.go`, the checker's `resumes`, `faultcheck/load/saves.go` | As strict |
-| `sim/stragglers_test.go` | **Weaker:** one test checked six moves of a late job, and now checks one |
-| `order_test.go`, `retries_test.go`, `leaving_early_test.go` | As strict, but the last overwrites one error |
-| Five replicas after a power cut | **One scenario was dropped,** which hid 3380. `four-return` does not check that the four wait. |
+| `sim/stragglers_test.go` | **Weaker:** one test checked six moves of a late job, and then only one. A new test checks six again, and has had no second reading. |
+| `order_test.go`, `retries_test.go`, `leaving_early_test.go` | As strict. The last overwrote one error, and now checks it. |
+| Five replicas after a power cut | **One scenario was dropped,** which hid 3380, whose test has it again. `four-return` does not check that the four wait. |
 | The removal of a leader, and a cancel beside a dead shard | As strict |
-| Six expectations of `test_copies_agree.py` | Four are stricter. **"The type of a set" and "the order of sets" are weaker.** |
+| Six expectations of `test_copies_agree.py` | Four are stricter. "The type of a set" and "the order of sets" were weaker, and have been made strict again. |
 | The planted bug `edit-seen-only-by-the-first-row` | The old one was not caught even in 0.6, and the new one is |
-| The tests of bad backups, of histories and of drains' exit codes, `rig/backup_fault.go`, the checker's `history.go` and `members.go`, `overlap_test.go`, `test_tags.py`, the question before a drop, the dashboard's label, and the two Python tests above | **None yet** |
+| `test_tags.py`, the checker's `members.go` | As strict |
+| `rig/backup_fault.go` | It missed a failed backup that empties its folder, and has been mended |
+| The tests of bad backups, of histories and of drains' exit codes, the checker's `history.go`, `overlap_test.go`, the question before a drop, the dashboard's label, the version in a peer's greeting, `test_threads_that_submit_parse_the_program_in_turns`, and the two Python tests above | **None yet** |
 
 ## Leads without a case
 
 - Under a rate of two a second, two jobs that said "later" seemed to take every start from four fresh ones.
-- A job whose value is larger than its space's quota meets trouble in every run.
+- A Go call whose own short deadline gives `outcome_unknown` is excused as the cluster's trouble.
+- 300 idle wide bags with a rate of one an hour took 1.17 cores against 0.70, since each borrows from every shard. A shard that stood in for a bag's home may start an extra job in a later outage.
 - A restart file that meets an output's rotation is refused for good.
-- With two unsound old voters, a move that is given up may stay joint. After one that was given up, `status` still said that a shard had one replica less.
-- A bucket's `Move` no longer compares the copy's size before it deletes the source. `.FILE.drained` in a sticky folder may stop a second user's drain. A rebuilt index would take an instant that 0.6 misdated for the latest.
+- After a move that was given up, `status` still said that a shard had one replica less.
+- `.FILE.drained` in a sticky folder may stop a second user's drain. A rebuilt index would take an instant that 0.6 misdated for the latest.
 - With all leaders on one node, one wrong clock refuses every backup.
 - An old `backup --every` that begins just as the version rises is refused, and its drains wait.
 - A call that uses `optparse` once saw an earlier call's arguments, and a negative NaN once lost its sign.
