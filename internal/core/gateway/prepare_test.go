@@ -27,7 +27,7 @@ func TestANamedRequestMustRepeatItsDelay(t *testing.T) {
 	for _, op := range []wire.Op{wire.OpRelease, wire.OpFail} {
 		digests := map[uint64]bool{}
 		for _, millis := range []uint64{0, 1000, 2000} {
-			p, err := preparerIn(nil).Prepare(&wire.Request{Op: op, Name: "a", Claim: &wire.ClaimID{}, DelayMillis: millis}, tuple.Placement{Shards: 1})
+			p, err := preparerIn(newRig(t, wire.LatestVersion).view).Prepare(&wire.Request{Op: op, Name: "a", Claim: &wire.ClaimID{}, DelayMillis: millis}, tuple.Placement{Shards: 1})
 			require.NoError(t, err)
 			digests[p.KnownDigests()[0]] = true
 		}
