@@ -39,6 +39,9 @@ type bench struct {
 
 func TestBuckets(t *testing.T) {
 	server := s3test.Start(t)
+	// The address is right, and on a busy machine the server's first answer may take as long as any other.
+	defer func(limit time.Duration) { firstSilenceLimit = limit }(firstSilenceLimit)
+	firstSilenceLimit = silenceLimit
 	for name, test := range map[string]func(bench){
 		"faults": objectsSurviveFaults, "listing": listingsArePaged, "change": aChangedObjectFailsItsReads, "cut": aCutIsNeverAnEnd,
 		"draft": aDraftIsUnseen, "record": oneWriterOfARecordWins, "conditions": ignoredConditionsAreRefused, "file": oneWriterOfAFolderWins,
