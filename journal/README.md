@@ -236,6 +236,7 @@ Where the time went, what was tried against it, and the figures of each release.
 
 | Entry | State | Subject |
 |---|---|---|
+| [cost-of-the-fixes-of-07](speed/cost-of-the-fixes-of-07.md) | Record | The first fixes of 0.7 beside release 0.6. |
 | [back-half](speed/back-half.md) | Record | The timeline of a finish through consensus and the machine. |
 | [baseline](speed/baseline.md) | Record | The first figures of the whole main job. |
 | [batches](speed/batches.md) | Current | What limited the library's loop. |

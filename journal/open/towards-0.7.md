@@ -115,6 +115,8 @@ Of a hundred everyday Python programs, 98 agreed with a plain run, one was refus
 | The fault check | The first fix of [3320](../bugs/3320-changed-job-spoils-its-record.md) broke it. The fix was mended, and the check is as it was. |
 | `TestRestartFiles` | It failed once on busy cores, which was [3480](../bugs/3480-last-look-misses-printed-results.md). |
 | `TestBuckets` | After the fix of 3431, it did not end within 150 s at a load of 80. Seven of its groups passed. Two Python tests had errors in setup then, probably from a slow build, and passed later. |
+| `.ci/run`, uncached, at c8c72de0 | **It failed** in the linter, on the order of two imports. |
+| The same at fc507c8c | **Three packages failed.** A test of the gateway gave its preparer no view, which the fix of 3440 reads. `TestARollingUpgrade` expected format 7 in a backup's index, which stays at 6 since 3341. `storage.TestBuckets/false` [timed out by chance](../bugs/3200-rigs-draw-the-same-subnet.md). The three tests were mended, with no second reading. The whole simulation passed, and the fault checks were skipped. |
 | The case of 3403 | It still fails, at 0.226 s against 0.2 s. |
 | The case of 3340 | It is outdated, since it expects version 7 beside an old `backup --every`. An amended one passes. |
 | Older cases that cancel over HTTP without `space_id` | At least four now get status 400. The project's own three files were amended, and not run again. |
@@ -123,7 +125,9 @@ Of a hundred everyday Python programs, 98 agreed with a plain run, one was refus
 
 This is what the fixers report. Each ran the tests of its own packages, and chosen ones of the others.
 
-- The whole simulation, the long fault checks, `models/check.sh` as a whole, and the benchmarks of speed and of the steered screen.
+- The long fault checks, `models/check.sh` as a whole, and most of the cases of earlier releases' bugs. [The timings](../speed/cost-of-the-fixes-of-07.md) leave out the last fixes.
+- The new cases of 3164 and 3165. Those of 2460, 2461, 3160, 3161, 3167 and the quotas of 3166 showed their bugs. That of 3166's rates passed twice on busy cores, though nothing was done for it.
+- The planted bugs for rules 1 and 2 of the servers, the fault check's filled disks and lowered replicas, and the matrix of each worker and command across an outage, a full disk and a quota.
 - Most planted bugs. They still apply, but `copys-failure-costs-a-try` was rewritten and not run.
 - A record of requests by an independent tester on the fixed code.
 - Spin models of the new messages of 3032 and 3044, of the step of 3428, of the floor of 3380, and of the tentative saves and free giving up of 3440 and 3447. The simulation has no broken workers.

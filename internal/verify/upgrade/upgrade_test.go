@@ -86,7 +86,7 @@ func (f *fleet) checkBackups(released, present string) {
 	output, err := f.run(present, "backup", backup)
 	require.NoError(t, err, output)
 	options := localcluster.Options{Dir: t.TempDir(), Nodes: 1}
-	f.requireRefusal("the backup has format 7", released, "restore", backup, "--data", options.DataDir(0))
+	f.requireRefusal("the backup has format 6", released, "restore", backup, "--data", options.DataDir(0))
 	output, err = f.run(present, "restore", backup, "--data", options.DataDir(0), "--replicas", "1")
 	require.NoError(t, err, output)
 	restored := clustertest.Start(t, options).Addrs()[0]
