@@ -24,3 +24,19 @@ Release 0.6 (8aa5356f) and 21775904 took turns on 32 cores that ran nothing else
 Only the first pair had a like host. In it, plain operations were 6% slower, Python's `work` 3% slower, and Go's loop 25% faster. A future's round trip was slower in every pair, and the rule for sending functions is the likely cause. None of this is settled, so it needs a quiet host.
 
 **Not timed:** the rate of scripts and of a lone Python slot, whose rows ran out of time on both sides, and the fixes after 21775904. Those include a copy of each job's tuple in Go's `Work`, the permits of rates, and the charge of a batch for its notes.
+
+## Whole campaigns
+
+`bench/whole-bill.sh PROGRAM campaigns 1` ran in the same way on 7ad45558, which has all those fixes. Every job counted once, and none was parked.
+
+| | 0.6 | 7ad45558 |
+|---|---|---|
+| Processor seconds lost to the host | 1,012; 3; 3 | 27; 4; 7 |
+| Simulations, % of the bill lost | 4.55; 3.79; 3.80 | 3.89; 3.86; 3.90 |
+| Bundles | 2.65; 2.37; 2.31 | 2.37; 2.40; 2.36 |
+| Steered screen | 3.48; 2.60; 2.64 | 2.79; 2.76; 2.59 |
+| The simulations' end, in longest jobs | 1.26; 1.40; 1.51 | 1.39; 1.38; 1.40 |
+| The bundles' end | 1.23; 1.34; 1.26 | 1.31; 1.71; 1.30 |
+| The steered screen's end | 1.03; 1.12; 1.41 | 1.37; 1.23; 1.25 |
+
+Beside the two quiet runs of 0.6, **the simulations lose a tenth of a point more,** all of it at the end. The servers spend about 2% more on each job that saves. The simulated workers are Go's, so their saves do not wait out a signal grace.
