@@ -99,6 +99,10 @@ func TestTheManifestsAreEnoughToFindTheInstants(t *testing.T) {
 		require.NoError(t, err, "%s", damaged)
 		require.Equal(t, want, found)
 	}
+	require.NoError(t, os.WriteFile(path, index[:len(index)/2], 0o600))
+	found, err := backup.List(t.Context(), dir)
+	require.NoError(t, err)
+	require.Equal(t, want, found)
 	require.NoError(t, os.Remove(path))
 	requireScores(t, restore(t, dir, 1), scores)
 }

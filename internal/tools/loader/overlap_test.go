@@ -2,6 +2,7 @@ package loader
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,9 +60,9 @@ func TestRowListsShareASpoolBeyondItsMemory(t *testing.T) {
 	}
 	require.NotZero(t, spool.size)
 	for i := range lists {
-		got, err := rowStream{each: lists[i].each}.collect()
-		require.NoError(t, err)
-		require.Equal(t, rowSet(want[i]), got)
+		var got []uint64
+		require.NoError(t, rowStream{each: lists[i].each}.eachRow(func(row uint64) { got = append(got, row) }))
+		require.Equal(t, want[i], slices.Sorted(slices.Values(got)))
 	}
 }
 

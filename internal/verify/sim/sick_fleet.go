@@ -50,9 +50,7 @@ type fleetRun struct {
 	serial uint64
 }
 
-// A bad job takes twice as long each time that a hung worker gets it anew, so no limit would hold for one that never stops asking.
-// After hungAskingTime it freezes, with the jobs that it has.
-const sickFleetTime, hungAskingTime, fleetTries = 45 * time.Minute, 3 * time.Minute, 3
+const sickFleetTime, fleetTries = 30 * time.Minute, 3
 
 // RunSickFleet is Run for that campaign.
 func RunSickFleet(seed uint64, log io.Writer) (Report, error) {
@@ -120,7 +118,7 @@ func (f *sickFleet) startWorker(h health) {
 	request := wire.Request{Op: wire.OpClaim, Space: s.space, Pattern: encode("job", tuple.Int), Lease: lease, Offers: true}
 	for range map[health]int{isHealthy: 3, isHung: 2, isBroken: 1, isSlow: 1}[h] {
 		s.Spawn(func(t *world.Task) {
-			for began := s.Now(); !s.stopped && (h != isHung || s.Now()-began < hungAskingTime); {
+			for !s.stopped {
 				var before []fleetJob
 				for _, job := range f.jobs {
 					before = append(before, *job)

@@ -308,7 +308,7 @@ func TestALateJobMovesOnAgainAndAgainAndAHungCopyIsStillReplacedSoon(t *testing.
 		owner, claim := l.worker, l.savingStraggler()
 		saver := l.keepSaving(owner, claim, 0)
 		l.pass(time.Minute)
-		for hop, spent := 0, time.Minute; hop < 6; hop, spent = hop+1, spent*3/2 {
+		for hop, spent := 0, time.Minute; hop < 7; hop, spent = hop+1, spent*3/2 {
 			c, began := l.provenWorker(l.other, fmt.Sprint("host", hop)), l.Now()
 			l.requireCopy(l.claimOrCopy(c), spent/2)
 			l.require(l.task.Await(spent/2-(l.Now()-began), func() bool { return saver.handOns > 0 }), "the run was not asked to hand on", l.openCalls)
