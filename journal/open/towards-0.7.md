@@ -107,8 +107,8 @@ Of a hundred everyday Python programs, 98 agreed with a plain run, one was refus
 | Eleven records of requests at 138d3f0e, before most fixes: 1,059,043 requests under 129 faults | **Five failed.** They showed 88, 3301, early claims of which three were read and fit 3032, a mistake in a fault, and [two leads](../checks/two-leads-of-0.7.md) that were not reproduced. One forgery of `resumes` was missed. A twelfth run was not judged, since its restore panicked on the tester's mounts. |
 | Python's cases of this and earlier releases | Two of 102 failed on busy cores, `printing_thread_hangs_work` and `children_outlive_killed_supervisor`. Each passed once alone. Nine were left out. |
 | `test_saves.py` and `test_requeue.py` | 33 errors in setup, whose message was not kept. All 34 passed later. |
-| `TestSickFleet` | One of 200 seeds had not ended after 30 minutes. **The test was then changed,** so that its hung workers stop asking after three minutes, and the waits were made to double more gently. |
-| A new row of `verdicts.json` | It parked 10 of 60 jobs. **Its idle worker now polls every 10 ms,** and not every 5 s, as [3321](../bugs/3321-restarted-panics-park-good-jobs.md) tells. |
+| `TestSickFleet` | One of 200 seeds had not ended after 30 minutes. The waits were then made to double more gently. **The test was changed too,** so that its hung workers stopped asking after three minutes, and it had 45. A second reader found that weaker, so both changes to the test are undone. It passes 200 seeds. |
+| A new row of `verdicts.json` | It parked 10 of 60 jobs. **Its idle worker now polls every 10 ms,** and not every 5 s, as [3321](../bugs/3321-restarted-panics-park-good-jobs.md) tells. **A second reader found it weaker, and it is not mended:** idle broken workers still poll every 5 s, so the healthy one nearly always wins. Both simulators should serve idle slots in the order in which they began to wait. |
 | `test_a_worker_that_was_cut_off_starts_none_of_its_lost_jobs` | Eight of 16 runs failed, since one take got 512 of 2,000 jobs, as it may. The test now empties the bag. Why the size varies was not traced. |
 | `TestASaveWhoseClaimEndsDuringItsUploadSaysSo`, `test_on_finish_hears_of_stored_and_lost_results` and the check of the journal's links | Each failed on the main branch for some minutes. The first had a real cause, which was fixed. The second was rewritten for 3322. |
 | Builds | Files vanished from Go's shared cache at least five times, and one more build failed for an unknown reason. |
@@ -116,7 +116,7 @@ Of a hundred everyday Python programs, 98 agreed with a plain run, one was refus
 | `TestRestartFiles` | It failed once on busy cores, which was [3480](../bugs/3480-last-look-misses-printed-results.md). |
 | `TestBuckets` | After the fix of 3431, it did not end within 150 s at a load of 80. Seven of its groups passed. Two Python tests had errors in setup then, probably from a slow build, and passed later. |
 | `.ci/run`, uncached, at c8c72de0 | **It failed** in the linter, on the order of two imports. |
-| The same at fc507c8c | **Three packages failed.** A test of the gateway gave its preparer no view, which the fix of 3440 reads. `TestARollingUpgrade` expected format 7 in a backup's index, which stays at 6 since 3341. `storage.TestBuckets/false` [timed out by chance](../bugs/3200-rigs-draw-the-same-subnet.md). The three tests were mended, with no second reading. The whole simulation passed, and the fault checks were skipped. |
+| The same at fc507c8c | **Three packages failed.** A test of the gateway gave its preparer no view, which the fix of 3440 reads. `TestARollingUpgrade` expected format 7 in a backup's index, which stays at 6 since 3341. `storage.TestBuckets/false` [timed out by chance](../bugs/3200-rigs-draw-the-same-subnet.md). The three tests were mended, and a second reader found them sound. The whole simulation passed, and the fault checks were skipped. |
 | The case of 3403 | It still fails, at 0.226 s against 0.2 s. |
 | The case of 3340 | It is outdated, since it expects version 7 beside an old `backup --every`. An amended one passes. |
 | Older cases that cancel over HTTP without `space_id` | At least four now get status 400. The project's own three files were amended, and not run again. |
@@ -144,7 +144,7 @@ This is what the fixers report. Each ran the tests of its own packages, and chos
 | Tests | Second reading |
 |---|---|
 | Saves and copies: `stored_saves_test.go`, `second_copies_test.go`, `httpapi/saves_test.go`, the checker's `resumes`, `faultcheck/load/saves.go` | As strict |
-| `sim/stragglers_test.go` | **Weaker:** one test checked six moves of a late job, and then only one. A new test checks six again, and has had no second reading. |
+| `sim/stragglers_test.go` | **Weaker:** one test checked six moves of a late job, and then only one. A new test checks seven, as its second reader asked. |
 | `order_test.go`, `retries_test.go`, `leaving_early_test.go` | As strict. The last overwrote one error, and now checks it. |
 | Five replicas after a power cut | **One scenario was dropped,** which hid 3380, whose test has it again. `four-return` does not check that the four wait. |
 | The removal of a leader, and a cancel beside a dead shard | As strict |
@@ -152,7 +152,9 @@ This is what the fixers report. Each ran the tests of its own packages, and chos
 | The planted bug `edit-seen-only-by-the-first-row` | The old one was not caught even in 0.6, and the new one is |
 | `test_tags.py`, the checker's `members.go` | As strict |
 | `rig/backup_fault.go` | It missed a failed backup that empties its folder, and has been mended |
-| The tests of bad backups, of histories and of drains' exit codes, the checker's `history.go`, `overlap_test.go`, the question before a drop, the dashboard's label, the version in a peer's greeting, `test_threads_that_submit_parse_the_program_in_turns`, and the two Python tests above | **None yet** |
+| The tests of histories and of drains' exit codes, the checker's `history.go`, the dashboard's label, the version in a peer's greeting, and the Python tests of parsing in turns and of a worker that was cut off | As strict, or stricter |
+| `TestABadBackupIsRefused`, `overlap_test.go` | They had lost a truncated index and a repeated chunk, which are checked again |
+| `backupsToABucket`, the question before a drop, `test_on_finish_hears_of_stored_and_lost_results` | **Weaker, and not mended.** Nothing now kills a bucket's first backup at its index, drops an empty space on a terminal, or checks that `on_finish` is silent at the maximum age. |
 
 ## Leads without a case
 
@@ -165,4 +167,5 @@ This is what the fixers report. Each ran the tests of its own packages, and chos
 - With all leaders on one node, one wrong clock refuses every backup.
 - An old `backup --every` that begins just as the version rises is refused, and its drains wait.
 - A call that uses `optparse` once saw an earlier call's arguments, and a negative NaN once lost its sign.
+- `sending/reruns.py` parses without the lock that the other parsers take, as in 0.6.
 - Links of 0.7 s between all nodes served six writes in 14 s.
