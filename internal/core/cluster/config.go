@@ -73,6 +73,8 @@ type Config struct {
 	// AmendSetting, which may be nil, brings a setting that an older release wrote up to date. The
 	// catalog's leader calls it for every setting just before it raises the cluster version.
 	AmendSetting func(admin.Setting) admin.Setting
+	// NoteLastSpace, which may be nil, is given the highest space ID of each catalog before any View has it.
+	NoteLastSpace func(id uint64)
 	// PID is shown in the cluster's status.
 	PID int
 	// Log may be nil.

@@ -83,6 +83,9 @@ func (c *Cluster) adopt(state *catalog.State) {
 		logChanges(c.log, c.state, state)
 	}
 	c.state, c.copy.encoded, c.copy.unapplied = state, nil, true
+	if c.config.NoteLastSpace != nil {
+		c.config.NoteLastSpace(state.LastSpace)
+	}
 	c.view.Store(topology.NewView(state))
 	c.peers.Adopt(state, c.View())
 }

@@ -73,7 +73,7 @@ func New(e env.Env, links *link.Links, c kernel.Cluster, memoryBytes int64) *Gat
 	w.query = query.New(k)
 	w.watch = watch.New(k)
 	w.campaign = campaign.New(k, w.prober)
-	w.manage = manage.New(k)
+	w.manage = manage.New(k, w.inspect.AnnounceSpaces)
 	w.carry = carry.New(k)
 	links.OnMemo, links.OnStall, links.OnOverdue = w.inspect.ReceiveMemo, w.carry.StartCarrier, w.carry.CarryOverdue
 	return g

@@ -90,6 +90,14 @@ func (v *View) Precedes(id uint64) bool {
 // Heir returns the present ID of a space that has been emptied since it had this one. name may be empty.
 func (v *View) Heir(id uint64, name string) (uint64, bool) { return v.state.Heir(id, name) }
 
+// LastSpace returns the highest space ID that has been given out, or 0 if v is nil.
+func (v *View) LastSpace() uint64 {
+	if v == nil {
+		return 0
+	}
+	return v.state.LastSpace
+}
+
 // Spaces returns every space, in order of ID.
 func (v *View) Spaces() []admin.Space {
 	spaces := make([]admin.Space, len(v.state.Spaces))

@@ -184,6 +184,11 @@ func (x *exchange) callInSpace(ctx context.Context, request *wire.Request) (*wir
 		case request.Op == wire.OpOut && len(request.Tuples) == 0:
 			return &wire.Reply{}, nil
 		default:
+			if namedSpace == 0 {
+				if err := x.checkArrival(request); err != nil {
+					return nil, err
+				}
+			}
 			reply, err = x.session.CallOrMove(ctx, request)
 			if !errors.Is(err, &errcode.Error{Code: errcode.NoSpace}) || isLaterPage && request.Op != wire.OpMove { // A move's target may just have gone.
 				return &reply, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -12,6 +13,39 @@ import (
 
 // A path has only a space's name, and no node can tell how long ago a request was sent. So a request that must not
 // reach a later space of that name says which it means: by its space_id, its claim, its cursor or a setting's version.
+//
+// Any other write or take may only reach a space that this node knew of before the request came. However long it is held up
+// here, it then never acts on a space that was made after it. models/late_requests.pml checks that.
+
+type knownSpacesKey struct{}
+
+// WithKnownSpaces gives a request's context the highest space ID that the node knew of before that request reached its socket.
+func WithKnownSpaces(ctx context.Context, last uint64) context.Context {
+	return context.WithValue(ctx, knownSpacesKey{}, last)
+}
+
+// refuseNewer refuses a space that may be newer than the request. A caller that still wants it repeats the request.
+func (x *exchange) refuseNewer(name string, id uint64) error {
+	if last, isKnown := x.r.Context().Value(knownSpacesKey{}).(uint64); isKnown && id > last {
+		return errcode.New(errcode.Unavailable, "the space %.64q may have been emptied or made since this request was sent, so nothing was changed. "+
+			"Repeat the request if it is meant for the space as it is now, or say which you mean with space_id", name)
+	}
+	return nil
+}
+
+// onlyLooks lists the operations that leave a later space as it is.
+var onlyLooks = []wire.Op{wire.OpRd, wire.OpRdp, wire.OpCount, wire.OpScan, wire.OpWatch, wire.OpTop, wire.OpHeld, wire.OpWait, wire.OpBag}
+
+// checkArrival is for a request whose spaces have been looked up, and that has no claim or cursor to name them.
+func (x *exchange) checkArrival(r *wire.Request) error {
+	if r.Op == wire.OpSetBag || slices.Contains(onlyLooks, r.Op) { // A setting has its version.
+		return nil
+	}
+	if err := x.refuseNewer(string(r.Body), r.ToSpace); err != nil || x.namedSpace != 0 {
+		return err
+	}
+	return x.refuseNewer(x.r.PathValue("space"), r.Space)
+}
 
 // readSpaceID comes after the request's other keys. The first request of a cancel with a cursor only looks, and so needs none.
 func (x *exchange) readSpaceID(m *members, r *wire.Request) {

@@ -100,6 +100,8 @@ func putValue(x *exchange) error {
 			return err
 		}
 		claim = &handle.Claim
+	} else if err := x.checkArrival(&wire.Request{Op: wire.OpBeginPut, Space: space}); err != nil {
+		return err
 	}
 	if err := x.authorize(wire.OpBeginPut); err != nil {
 		return err

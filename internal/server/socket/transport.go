@@ -42,6 +42,9 @@ type transport struct {
 	budget      *Budget // nil while writes block
 	// writtenEarly is how many bytes of the next write have been sent.
 	writtenEarly int
+	// These serve arrivals.go.
+	queue       atomic.Pointer[queue]
+	openedAfter uint64
 
 	closed       atomic.Bool
 	endedBy      atomic.Uint32 // see ending.go
@@ -93,7 +96,7 @@ func (t *transport) Read(p []byte) (int, error) {
 	if t.polled != nil {
 		return 0, syscall.EAGAIN
 	}
-	return t.Conn.Read(p)
+	return t.readMarked(p)
 }
 
 func (t *transport) Write(p []byte) (int, error) {

@@ -15,6 +15,8 @@ type Room struct {
 	fleets    func() []admin.Fleet
 	outlooks  outlooks
 	surveys   map[uint64]*survey
+	// announced is the last space that AnnounceSpaces has seen to.
+	announced uint64
 }
 
 // New takes HasPool, which reports whether the gateway's takers of a query share their calls, and the source of its share of the fleets.

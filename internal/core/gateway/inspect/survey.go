@@ -71,6 +71,8 @@ type question struct {
 	Clients  []uint64        `json:"clients,omitempty"`
 	Patterns []admin.Blocked `json:"patterns,omitempty"`
 	Fleets   bool            `json:"fleets,omitempty"`
+	// LastSpace is an ID that a gateway must know of before it answers.
+	LastSpace uint64 `json:"last_space,omitempty"`
 }
 
 // findings answer a question. Waiters has a count for each of its patterns.
@@ -124,7 +126,8 @@ func (g *Room) survey(q question, maxWait time.Duration, done func(*findings)) {
 
 // isSettled reports whether the answers that are still to come could add nothing.
 func (s *survey) isSettled() bool {
-	return len(s.Patterns) == 0 && !s.Fleets && !slices.ContainsFunc(s.Clients, func(id uint64) bool { return s.found.Workers[id].Connections == 0 })
+	return len(s.Patterns) == 0 && !s.Fleets && s.LastSpace == 0 &&
+		!slices.ContainsFunc(s.Clients, func(id uint64) bool { return s.found.Workers[id].Connections == 0 })
 }
 
 func (g *Room) endSurvey(id uint64) {
@@ -143,8 +146,10 @@ func (g *Room) ReceiveMemo(from topology.NodeID, encoded []byte) {
 		return
 	}
 	if memo.Question != nil {
-		answer, _ := json.Marshal(surveyMemo{ID: memo.ID, Findings: g.look(memo.Question)}) // plain data
-		g.Links.SendMemo(from, answer)
+		g.afterLearning(memo.Question.LastSpace, func() {
+			answer, _ := json.Marshal(surveyMemo{ID: memo.ID, Findings: g.look(memo.Question)}) // plain data
+			g.Links.SendMemo(from, answer)
+		})
 		return
 	}
 	s := g.surveys[memo.ID]

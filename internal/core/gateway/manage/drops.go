@@ -12,7 +12,6 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // Dropping or emptying a space has three steps, each safe to repeat. The catalog notes the
@@ -22,7 +21,10 @@ import (
 const resumeDropsEvery = uint64(2 * time.Second / env.TickInterval)
 
 // spaceDrop drops or empties a space.
-type spaceDrop struct{ catalogCommand }
+type spaceDrop struct {
+	catalogCommand
+	room *Room
+}
 
 func (o *spaceDrop) Start() {
 	var target admin.Space
@@ -50,9 +52,9 @@ func (o *spaceDrop) endSpace(target admin.Space) {
 			case emptied && o.Name == admin.DropSpace:
 				o.endSpace(admin.Space{ID: heir, Name: target.Name})
 			case emptied && len(g.Cluster.View().Policy(heir).Jobs) > 0:
-				o.enforce(heir, nil, func() { o.Reply(&wire.Reply{Body: reply}) })
+				o.enforce(heir, nil, func() { o.room.replyOnceKnown(&o.catalogCommand, reply) })
 			default:
-				o.Reply(&wire.Reply{Body: reply})
+				o.room.replyOnceKnown(&o.catalogCommand, reply)
 			}
 		})
 	}

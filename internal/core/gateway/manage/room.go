@@ -10,14 +10,17 @@ import (
 // Room finishes the drops of spaces that other nodes have begun.
 type Room struct {
 	*kernel.Gateway
-	resumingDrop bool
+	announceSpaces func(done func())
+	resumingDrop   bool
 }
 
-// New returns the room of one gateway.
-func New(g *kernel.Gateway) *Room { return &Room{Gateway: g} }
+// New returns the room of one gateway. announceSpaces tells the other gateways of its spaces.
+func New(g *kernel.Gateway, announceSpaces func(done func())) *Room {
+	return &Room{Gateway: g, announceSpaces: announceSpaces}
+}
 
 // OperationFor returns the operation of a request that reads or changes the catalog.
-func (*Room) OperationFor(r *wire.Request) kernel.Operation {
+func (g *Room) OperationFor(r *wire.Request) kernel.Operation {
 	switch r.Op {
 	case wire.OpSpace:
 		return new(spaceLookup)
@@ -26,11 +29,11 @@ func (*Room) OperationFor(r *wire.Request) kernel.Operation {
 	case wire.OpSetBag:
 		return new(bagSet)
 	default:
-		return newAdminOperation(r.Name)
+		return g.newAdminOperation(r.Name)
 	}
 }
 
-func newAdminOperation(name string) kernel.Operation {
+func (g *Room) newAdminOperation(name string) kernel.Operation {
 	switch name {
 	case admin.ListSpaces:
 		return new(spaceList)
@@ -38,8 +41,10 @@ func newAdminOperation(name string) kernel.Operation {
 		return new(pauseChange)
 	case admin.SetSpace:
 		return new(spaceSet)
+	case admin.CreateSpace:
+		return &spaceCreation{room: g}
 	case admin.DropSpace, admin.EmptySpace:
-		return new(spaceDrop)
+		return &spaceDrop{room: g}
 	default:
 		return new(catalogCommand)
 	}

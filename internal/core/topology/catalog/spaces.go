@@ -14,6 +14,9 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
+// FirstSpace is the ID of a new cluster's default space.
+const FirstSpace = 1
+
 var spaceName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]*$`)
 
 // Check refuses a space that could never be created.

@@ -160,7 +160,7 @@ func New(cluster uint64, members []Member, voters [][]uint64) *State {
 		Cluster: cluster, Version: 1, Shards: uint32(len(voters) - 1), Replicas: len(voters[0]),
 		Members: slices.SortedFunc(slices.Values(members), func(a, b Member) int { return cmp.Compare(a.ID, b.ID) }),
 		Groups:  make([]Group, len(voters)),
-		Spaces:  []Space{{ID: 1, Name: admin.DefaultSpace}}, LastSpace: 1,
+		Spaces:  []Space{{ID: FirstSpace, Name: admin.DefaultSpace}}, LastSpace: FirstSpace,
 	}
 	for i := range voters {
 		s.Groups[i] = Group{Voters: voters[i], Settled: foundedBy(voters[i])}

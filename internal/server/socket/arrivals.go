@@ -1,0 +1,165 @@
+package socket
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Arrivals orders input against a series of marks, without a clock. Input is after a mark if its socket was
+// found empty when that mark had been set. Input that has waited there since before keeps an earlier mark.
+type Arrivals struct {
+	latest atomic.Uint64
+	queues sync.Map // of *queue
+}
+
+// Mark sets the latest mark, and returns when each empty socket has it. The others get it once they have been read.
+func (a *Arrivals) Mark(mark uint64) {
+	if a.latest.Swap(mark) == mark {
+		return
+	}
+	for key := range a.queues.Range {
+		q := key.(*queue)
+		_ = q.raw.Control(func(fd uintptr) { q.look(fd) }) // A closed socket needs no mark.
+	}
+}
+
+// queue is the input that the kernel holds for one reader: a connection's bytes, or a port's connections.
+type queue struct {
+	arrivals *Arrivals
+	raw      syscall.RawConn
+
+	mu sync.Mutex
+	// mark is before all the input that has not been taken.
+	mark uint64
+	// isTaking is set while the reader may have input that has left the kernel.
+	isTaking bool
+	// taken is the mark of the input that was taken last.
+	taken atomic.Uint64
+}
+
+func (a *Arrivals) follow(raw syscall.RawConn, mark uint64) *queue {
+	q := &queue{arrivals: a, raw: raw, mark: mark}
+	q.taken.Store(mark)
+	a.queues.Store(q, nil)
+	return q
+}
+
+func (q *queue) look(fd uintptr) (hasInput bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	latest := q.arrivals.latest.Load() // before the poll, or input could slip in between
+	ready, err := 0, error(unix.EINTR)
+	for errors.Is(err, unix.EINTR) {
+		ready, err = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+	}
+	if hasInput = ready != 0; !hasInput && !q.isTaking {
+		q.mark = latest
+	}
+	return hasInput
+}
+
+// await returns when there is input, or the taking of it will fail at once. The reader then takes some, and calls took.
+func (q *queue) await() {
+	_ = q.raw.Read(q.look) // The reader meets the same failure.
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.isTaking = true
+}
+
+func (q *queue) took(hasSome bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.isTaking = false; hasSome {
+		q.taken.Store(q.mark)
+	}
+}
+
+// Port is a listener whose connections know the marks that their input came after.
+type Port struct {
+	*net.TCPListener
+	Arrivals
+	// file is a second descriptor, since a listener's own cannot be waited on without accepting.
+	file  *os.File
+	queue *queue
+}
+
+// NewPort takes a listener over. Whatever arrives there is after the first mark.
+func NewPort(listener *net.TCPListener, first uint64) (*Port, error) {
+	file, err := listener.File()
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	raw, _ := file.SyscallConn() // The file is not nil.
+	p := &Port{TCPListener: listener, file: file}
+	p.latest.Store(first)
+	p.queue = p.follow(raw, first)
+	return p, nil
+}
+
+// MarkFromStart sets a mark that is known to be older than the port. It must come before any Accept.
+func (p *Port) MarkFromStart(mark uint64) {
+	p.Mark(mark)
+	p.queue.mu.Lock()
+	defer p.queue.mu.Unlock()
+	p.queue.mark = mark
+}
+
+// Accept returns the next connection. Two calls may not overlap.
+func (p *Port) Accept() (net.Conn, error) {
+	p.queue.await()
+	conn, err := p.TCPListener.Accept()
+	p.queue.took(err == nil)
+	return conn, err
+}
+
+// Follow keeps track of the marks of the connection that was accepted last, until it calls ForgetArrivals.
+func (p *Port) Follow(c *Conn) {
+	c.transport.openedAfter = p.queue.taken.Load()
+	c.transport.queue.Store(p.follow(c.transport.raw, c.transport.openedAfter))
+}
+
+// SetDeadline bounds Accept.
+func (p *Port) SetDeadline(deadline time.Time) error {
+	return errors.Join(p.TCPListener.SetDeadline(deadline), p.file.SetDeadline(deadline))
+}
+
+// Close stops listening.
+func (p *Port) Close() error { return errors.Join(p.TCPListener.Close(), p.file.Close()) }
+
+// ArrivedAfter returns a mark that was set before the last bytes that were read had come. If the other side has hung up,
+// its system may have gone on sending them since, so they only count as later than the connection's start.
+func (c *Conn) ArrivedAfter() uint64 {
+	t := &c.transport
+	if q := t.queue.Load(); q != nil {
+		if mark := q.taken.Load(); mark == t.openedAfter || !c.HungUp() {
+			return mark
+		}
+	}
+	return t.openedAfter
+}
+
+// ForgetArrivals ends Follow.
+func (c *Conn) ForgetArrivals() {
+	if q := c.transport.queue.Swap(nil); q != nil {
+		q.arrivals.queues.Delete(q)
+	}
+}
+
+// readMarked reads the socket itself.
+func (t *transport) readMarked(p []byte) (int, error) {
+	q := t.queue.Load()
+	if q == nil {
+		return t.Conn.Read(p)
+	}
+	q.await()
+	n, err := t.Conn.Read(p)
+	q.took(n > 0)
+	return n, err
+}
