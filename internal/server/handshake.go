@@ -85,7 +85,7 @@ func (ln *listener) handshake(v *visitor) (*tls.ConnectionState, error) {
 		}
 		stopSigns := showLife(v.WriteEarly)
 		endTurn, err = queue.await(ln.ctx, v.Abandoned)
-		if stopSigns(); err != nil {
+		if stopSigns(err != nil); err != nil {
 			v.Close() // An alert would call it an internal error.
 			return nil, err
 		}

@@ -18,7 +18,9 @@ from importlib import import_module
 import pytest
 
 import shardline
+import shardline.aio
 from shardline._transport import dial, engine
+from shardline._transport.call import Patience
 from support import eventually
 
 
@@ -88,6 +90,33 @@ def test_a_client_keeps_its_place_at_a_node_that_shows_signs_of_life(secured):
         )
         sock.close()
     assert welcome["client"]
+
+
+@pytest.mark.parametrize("words", [b"\x16", b"SSH-2.0", b""])
+def test_connect_outlasts_a_crowded_node_and_nothing_else(secured, words):
+    def turn_away():
+        with contextlib.suppress(OSError), door:
+            while time.monotonic() < crowded_until:
+                with door.accept()[0] as client:
+                    client.recv(65536)
+                    if time.monotonic() >= crowded_until:
+                        file.write_text(json.dumps({**saved, "addrs": [address]}))
+                    client.sendall(words)
+
+    address, folder = secured
+    for connect in shardline.connect, shardline.aio.connect:
+        assert isinstance(connect.__kwdefaults__["timeout"], Patience)
+    saved, file = json.loads((folder / "worker.json").read_text()), folder / "crowded.json"
+    crowded_until = time.monotonic() + (4 if words == b"\x16" else 1)
+    with socket.create_server(("127.0.0.1", 0)) as door, ThreadPoolExecutor() as pool:
+        door.settimeout(2.5)
+        file.write_text(json.dumps({**saved, "addrs": [f"127.0.0.1:{door.getsockname()[1]}"]}))
+        pool.submit(turn_away)
+        if words == b"\x16":
+            shardline.connect(credentials=file, timeout=Patience(3.5)).close()
+        else:
+            with pytest.raises(shardline.Unavailable):
+                shardline.connect(credentials=file, timeout=Patience(0.5))
 
 
 def test_load_and_table_use_the_connections_credentials(secured):

@@ -90,7 +90,7 @@ func (s *Session) connect(ctx context.Context) (*connection, error) {
 		if refusal != nil && first || hopeless > refusedRounds {
 			return nil, refusal
 		}
-		if last != nil && !errors.Is(ctx.Err(), context.Canceled) {
+		if last != nil && !errors.Is(endOf(ctx), context.Canceled) {
 			isOutage = true
 			s.meetOutage(last)
 		}
@@ -98,7 +98,7 @@ func (s *Session) connect(ctx context.Context) (*connection, error) {
 		pace.Sleep(ctx, s.withinLease(jitter(pause)))
 		s.rereadAddrs()
 	}
-	return nil, notConnected(ctx.Err(), last)
+	return nil, notConnected(endOf(ctx), last)
 }
 
 // scout follows a node that was out of reach or frozen. Its whole zone may be gone, and waiting for each of

@@ -61,17 +61,21 @@ func (s *Session) open(ctx context.Context, addr string, hello *wire.Hello, wait
 	conn := &connection{addr: addr, raw: raw, socket: raw, token: hello.Token}
 	conn.reader = bufio.NewReaderSize(conn, readBufferBytes)
 	if s.config.TLS != nil {
-		if conn.socket, err = secure(ctx, raw, addr, s.config.TLS, began+wait); err != nil {
+		if conn.socket, err = s.secure(ctx, raw, addr, began+wait); err != nil {
 			_ = raw.Close()
 			return nil, nil, err
 		}
 		attempt, cancel = context.WithTimeout(ctx, max(wait, welcomeWait))
 		defer cancel()
+		defer time.AfterFunc(minHandshake, func() { s.noteBusyNode(max(wait, welcomeWait)) }).Stop()
 	}
 	keep := context.AfterFunc(attempt, func() { s.giveUpGreeting(raw, hello) })
 	welcome, err := conn.greet(hello)
 	if !keep() {
-		return nil, welcome, fmt.Errorf("%w: %w", errNoGreeting, attempt.Err())
+		return nil, welcome, fmt.Errorf("%w: %w", errNoGreeting, endOf(attempt))
+	}
+	if errcode.Is(err, errcode.Overloaded) {
+		s.noteBusyNode(0)
 	}
 	if err == nil {
 		err = checkVersion(welcome)
@@ -105,7 +109,8 @@ func (s *Session) dial(ctx context.Context, addr string) (net.Conn, error) {
 }
 
 // secure gives up at the deadline, unless the node shows signs of life.
-func secure(ctx context.Context, raw net.Conn, addr string, config *tls.Config, deadline time.Duration) (net.Conn, error) {
+func (s *Session) secure(ctx context.Context, raw net.Conn, addr string, deadline time.Duration) (net.Conn, error) {
+	config := s.config.TLS
 	if config.ServerName == "" {
 		config = config.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(addr)
@@ -114,8 +119,14 @@ func secure(ctx context.Context, raw net.Conn, addr string, config *tls.Config, 
 	defer giveUp(nil)
 	timer := time.AfterFunc(deadline-now(), func() { giveUp(context.DeadlineExceeded) })
 	defer timer.Stop()
-	latest := deadline + limits.HandshakeTime
-	heeded := &heededConn{Conn: raw, onInput: func() { timer.Reset(min(max(deadline, now()+signWait), latest) - now()) }}
+	latest, signs, areSigns := deadline+limits.HandshakeTime, wire.HandshakeSigns, true
+	heeded := &heededConn{Conn: raw, onInput: func(input []byte) {
+		timer.Reset(min(max(deadline, now()+signWait), latest) - now())
+		if areSigns = areSigns && len(input) <= len(signs) && signs[:len(input)] == string(input); areSigns {
+			signs = signs[len(input):]
+			s.noteBusyNode(0)
+		}
+	}}
 	conn := tls.Client(heeded, config)
 	err := conn.HandshakeContext(ctx)
 	if heeded.onInput = nil; err != nil && ctx.Err() != nil {
@@ -127,13 +138,13 @@ func secure(ctx context.Context, raw net.Conn, addr string, config *tls.Config, 
 // heededConn tells of the bytes that arrive, while onInput is set.
 type heededConn struct {
 	net.Conn
-	onInput func()
+	onInput func([]byte)
 }
 
 func (c *heededConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n > 0 && c.onInput != nil {
-		c.onInput()
+		c.onInput(p[:n])
 	}
 	return n, err
 }

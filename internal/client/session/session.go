@@ -34,9 +34,6 @@ import (
 // settleWait is how long a caller that gives up, or Close, waits to learn outcomes.
 const settleWait = time.Second
 
-// firstDialWait bounds Dial when its context has no deadline.
-const firstDialWait = 10 * time.Second
-
 // ErrClosed is the cause of errors after Close.
 var ErrClosed = errcode.ErrClosed
 
@@ -54,6 +51,8 @@ type Session struct {
 	// aside is held during a CallAside.
 	aside  sync.Mutex
 	dialer dial.Dialer
+	// patience is nil except during a Dial without a deadline.
+	patience atomic.Pointer[time.Timer]
 
 	uploads  uploads
 	troubles troubles
@@ -112,7 +111,7 @@ type Session struct {
 }
 
 // Dial connects to one of the nodes, chosen at random. It tries until ctx's
-// deadline, or for ten seconds if there is none.
+// deadline. Without one, it gives up after ten seconds in which no node has shown that it is only busy.
 func Dial(ctx context.Context, config Config) (*Session, error) {
 	if len(config.Addrs) == 0 {
 		return nil, errcode.New(errcode.Invalid, "no address to connect to")
@@ -143,12 +142,7 @@ func Dial(ctx context.Context, config Config) (*Session, error) {
 			s.addrs = append(s.addrs, addr)
 		}
 	}
-	if _, ok := ctx.Deadline(); !ok {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, firstDialWait)
-		defer cancel()
-	}
-	conn, err := s.connect(ctx)
+	conn, err := s.connectFirst(ctx)
 	if err != nil {
 		return nil, err
 	}

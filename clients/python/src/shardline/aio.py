@@ -38,7 +38,7 @@ from ._requests.scan import Scan
 from ._requests.spaces import SpaceInfo
 from ._requests.watch import AsyncWatch
 from ._transport import wire
-from ._transport.call import Call, Steps, ignore, seconds
+from ._transport.call import CONNECT_PATIENCE, Call, Steps, ignore, seconds
 from ._transport.dial import Addresses, Path, find_space, find_target
 from ._transport.lifecycle import Client
 from ._values import new_transfer
@@ -70,7 +70,7 @@ async def connect(
     space: str | None = None,
     token: str | None = None,
     credentials: Path = None,
-    timeout: float | None = 10.0,
+    timeout: float | None = CONNECT_PATIENCE,
 ) -> Space:
     opened = Space(Client(find_target(addresses, token, credentials)), find_space(space))
     try:

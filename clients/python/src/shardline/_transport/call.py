@@ -13,6 +13,14 @@ from .wire import Message
 T = TypeVar("T")
 
 
+class Patience(float):
+    """A time-out that starts again whenever a node shows that it is alive but busy."""
+
+
+# A wrong address must fail soon, but a worker that left a crowded node would only queue again.
+CONNECT_PATIENCE = Patience(10)
+
+
 class Call(Generic[T]):
     """A request and, once `notify` has been called, its reply or error.
 
@@ -117,7 +125,7 @@ def seconds(name: str, value: float) -> float:
     """Check a duration that a user gave."""
     try:
         if value >= 0:
-            return float(value)
+            return value if isinstance(value, Patience) else float(value)
     except TypeError:
         pass
     raise Invalid(f"{name} must be a number of seconds, at least 0, not {value!r}")

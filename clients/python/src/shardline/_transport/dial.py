@@ -5,11 +5,12 @@ from __future__ import annotations
 import contextlib
 import copy
 import itertools
+import math
 import os
 import selectors
 import socket
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, NamedTuple
 
 from .. import errors
@@ -40,6 +41,8 @@ _WELCOME_WAIT = 2.0
 # A node with a crowd sends a byte now and then while a TLS handshake waits for its turn. Each earns
 # it _SIGN_WAIT, up to _LONGEST_QUEUE in all.
 _SIGN_WAIT, _LONGEST_QUEUE = 3.0, 10.0
+# Those bytes begin every TLS server's answer: a handshake record, and its version.
+_SIGNS = b"\x16\x03\x03"
 # Moves that are closer together than this are one search for a node that can serve.
 _SEARCH_GAP = 4.0
 _CANNOT_ROTATE = (
@@ -180,6 +183,8 @@ class Dialer:
         self._numbers, self.is_trial = itertools.count(1), False
         # How long the last connection took to open.
         self.greeting_seconds = 0.0
+        # When a node last showed that it is alive, but crowded or full.
+        self.busy_at = -math.inf
 
     def candidates(self) -> list[str]:
         """Take the nodes in turn, since several may accept a client that they cannot serve.
@@ -298,12 +303,16 @@ class Dialer:
                         session=self._tls_session,
                         do_handshake_on_connect=False,
                     )
-                    _shake_hands(sock, self._wait)
-                    sock.settimeout(max(self._wait, _WELCOME_WAIT))
+                    _shake_hands(sock, self._wait, self._note_busy)
+                    sock.settimeout(wait := max(self._wait, _WELCOME_WAIT))
+                # A node that has shown its certificate counts as busy until it answers.
+                busy_at = self.busy_at
+                if self._tls is not None:
+                    self.busy_at = time.monotonic() + wait
                 has_listed_claims = "claims" in hello and not self.is_trial
                 sock.sendall(wire.PREAMBLE + wire.frame(hello))
                 size = wire.body_size(_read(sock, wire.HEADER_BYTES))
-                welcome = wire.parse(_read(sock, size))
+                welcome, self.busy_at = wire.parse(_read(sock, size)), busy_at
                 self._tls_session = getattr(sock, "session", None)
             self._accept(welcome)
             # Repeated requests would run twice if the shards took this for another client.
@@ -325,6 +334,9 @@ class Dialer:
             self._first_token, self._known_as = token, welcome["client"]
         sock.setblocking(False)
         return sock, welcome
+
+    def _note_busy(self) -> None:
+        self.busy_at = time.monotonic()
 
     def _connect(self, address: str) -> socket.socket:
         failure = OSError("the name has no address")
@@ -352,6 +364,8 @@ class Dialer:
             self.learn(welcome["addrs"])
         if code in ("unauthorized", "forbidden", "version"):
             raise errors.from_code(code, message)
+        if code == "overloaded":
+            self._note_busy()
         if code:
             raise ConnectionError(message)
         if self.cluster not in (None, welcome.get("cluster")):
@@ -366,12 +380,12 @@ class Dialer:
         self.cluster = welcome.get("cluster")
 
 
-def _shake_hands(sock: ssl.SSLSocket, wait: float) -> None:
+def _shake_hands(sock: ssl.SSLSocket, wait: float, note_sign: Callable[[], None]) -> None:
     """Give up after wait, unless the node shows signs of life."""
     import ssl
 
     deadline = time.monotonic() + wait
-    latest = deadline + _LONGEST_QUEUE
+    latest, heard = deadline + _LONGEST_QUEUE, b""
     sock.setblocking(False)
     with selectors.DefaultSelector() as selector:
         selector.register(sock, selectors.EVENT_READ)
@@ -386,6 +400,11 @@ def _shake_hands(sock: ssl.SSLSocket, wait: float) -> None:
             if not selector.select(deadline - time.monotonic()):
                 raise TimeoutError("the TLS handshake timed out")
             deadline = min(max(deadline, time.monotonic() + _SIGN_WAIT), latest)
+            if awaited == selectors.EVENT_READ and len(heard) < len(_SIGNS):
+                # The plain socket's method looks beneath TLS.
+                heard += (news := socket.socket.recv(sock, len(_SIGNS) + 1, socket.MSG_PEEK))
+                if news and _SIGNS.startswith(heard):
+                    note_sign()
 
 
 def _read(sock: socket.socket, size: int) -> bytearray:

@@ -18,7 +18,7 @@ from .. import errors
 from .._log import warn
 from . import claim_lists, wire
 from . import undo as _undo
-from .call import Call, ignore
+from .call import Call, Patience, ignore
 from .clock import Clock
 from .holdings import Holdings, Then
 from .retry import TROUBLES
@@ -69,6 +69,8 @@ class Engine:
         # It is told when a call fails or waits by the cluster's fault, before the caller is.
         self.meet_trouble: Callable[[object], None] = ignore
         self.troubled_at = -math.inf
+        # It says when a node that did not take the client last showed that it is only busy.
+        self.busy_at: Callable[[], float] = lambda: -math.inf
         self.holdings = Holdings(clock, self._start_own, self._reconnect)
         self.closing = False
         self._is_stopped = False
@@ -599,6 +601,13 @@ class Engine:
         if call.ended:
             return
         call.deadline = math.inf
+        if isinstance(call.timeout, Patience) and not call.given_up:
+            # A node that has taken the client sends it away if it cannot serve.
+            is_served = self.stream is not None and self.troubled_at < self.clock.now - call.timeout
+            left = call.timeout - (0 if is_served else self.clock.now - self.busy_at())
+            if left > 0:
+                self._set_deadline(call, left)
+                return
         if not call.given_up and not call.must_be_sent:
             self._cancel(call)
             return

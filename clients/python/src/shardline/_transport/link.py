@@ -95,6 +95,7 @@ class Link:
         client_id = int.from_bytes(os.urandom(8), "big") or 1
         self._engine = Engine(client_id, Clock(time.monotonic(), time.time()))
         self._engine.replaces_token = lambda: self._dialer.replaces_token()
+        self._engine.busy_at = lambda: self._dialer.busy_at
         self._engine.meet_trouble = self.meet_trouble
         self._inbox: deque[Callable[[], object]] = deque()
         self._wake_reader, self._wake_writer = socket.socketpair()
