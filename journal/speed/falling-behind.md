@@ -43,7 +43,7 @@ This is [the usual command](where-the-time-goes.md#the-table). **It took 280 s, 
 | Its next job | 0.04 | 6,554 | 72,876 |
 | A finish to be confirmed | 803 | 6,291 | 40,632 |
 
-The last to get a first job had booted last. The last to end was a slow machine with a job of 59 s, whose winning copy can only have begun at about second 221. From second 225 on, only 3,000 slots were still paid for. Each wave's replacements kept the fleet 5 to 18% idle for 40 s, with up to 5,900 `rd`s and 3,100 renewals a second.
+The last to get a first job had booted last. The last to end was a slow machine with a job of 59 s, whose winning copy can only have begun at about second 221. Sixteen jobs ended only after second 270. That fits healthy copies of the longest jobs which were replaced at one and a half late ages, seconds before their ends, where 0.6 [replaced their slow holders](../jobs/a-copy-only-helps.md#the-model-of-campaigns). This is inferred, and cost under 0.1% of the bill, since only 3,000 slots were still paid for. Each wave's replacements kept the fleet 5 to 18% idle for 40 s, with up to 5,900 `rd`s and 3,100 renewals a second.
 
 ### Three million slots
 
