@@ -44,7 +44,12 @@ func (r *Request) space() uint64 { return r.Space }
 
 // RequestOf returns the request that c embeds, or nil. A Settle has several.
 func RequestOf(c Command) *Request {
-	if c, ok := c.(interface{ request() *Request }); ok {
+	switch c := c.(type) {
+	case *Out: // The commonest kinds are spared the search for a method.
+		return &c.Request
+	case *Take:
+		return &c.Request
+	case interface{ request() *Request }:
 		return c.request()
 	}
 	return nil

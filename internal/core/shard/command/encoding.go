@@ -89,7 +89,10 @@ func decodeV1(encoded []byte) (logged Logged, rest []byte, err error) {
 }
 
 // Decoder reads the commands of log entries into memory that it reuses.
-type Decoder struct{ commands [Kinds]Command }
+type Decoder struct {
+	commands [Kinds]Command
+	pick     Pick
+}
 
 // Next decodes the first of an entry's commands over c, and returns the others. The command is
 // valid until the next call.
@@ -118,6 +121,7 @@ func (d *Decoder) Next(c *Logged, encoded []byte) (rest []byte, err error) {
 		c.Decision = Decision{}
 		return rest[1:], nil
 	}
+	c.Pick = &d.pick
 	return c.UnmarshalMsg(rest)
 }
 

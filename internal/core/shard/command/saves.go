@@ -145,6 +145,9 @@ func (t *Take) take() *Take { return t }
 
 func prefixOf(c Command) (p prefix) {
 	switch c := c.(type) {
+	case *Out: // It and Take are the commonest kinds, and are spared the search for a method.
+	case *Take:
+		p.afresh = c.Afresh
 	case *Settle:
 		p.saves = c.Saves
 	case *ClaimCopy:
@@ -186,6 +189,9 @@ func cutPrefix(encoded []byte) (p prefix, rest []byte, err error) {
 
 func (p prefix) applyTo(c Command) {
 	switch c := c.(type) {
+	case *Out:
+	case *Take:
+		c.Afresh = p.afresh
 	case *Settle:
 		c.Saves = p.saves
 	case *ClaimCopy:

@@ -78,7 +78,7 @@ func (l *Leader) allowance(c *Call, g *group, budget *int) int {
 		}
 		bag = at.Bag
 	}
-	reserved := l.reservations.bags[bag].tuples
+	reserved := l.reservations.bags[bag].count()
 	claimed += reserved
 	soon := l.demand.soon(l.Now())
 	free := l.countMatches(g, bag, min(claimed, soon)+reserved+2*c.want, budget) - reserved

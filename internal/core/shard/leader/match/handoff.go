@@ -10,7 +10,7 @@ import (
 // consensus. An open take gets its offer now, if the leader is known to have its majority.
 func (l *Leader) HandOff(out *Call, asked *command.Out, confirmed bool) {
 	parcel := &asked.Parcel
-	if len(l.waiters.families) == 0 || len(parcel.Runs) != 1 || parcel.Runs[0].Count != 1 || parcel.Runs[0].Schedule.DelayMillis > 0 {
+	if l.waiters.takers == 0 || len(parcel.Runs) != 1 || parcel.Runs[0].Count != 1 || parcel.Runs[0].Schedule.DelayMillis > 0 {
 		return
 	}
 	bag := l.Machine.BagOf(asked.Space, asked.Area.At(parcel.Runs[0].Schedule.Priority), parcel.Runs[0].Tuples)

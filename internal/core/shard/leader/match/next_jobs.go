@@ -25,7 +25,7 @@ func (l *Leader) proposeSettle(c *Call) {
 		return
 	}
 	// A finish without a next job tells its worker that none was free, so it waits for the search.
-	c.park(&g.takers)
+	c.parkAsTaker()
 	g.undecided = append(g.undecided, c)
 	l.needs.PauseForSearch(&c.Call)
 	l.wake(g)

@@ -34,7 +34,7 @@ func (l *Leader) isPaced(g *group) bool {
 // Picked counts the reserved tuples of a bag, with all its priorities.
 func (l *Leader) Picked(bag store.BagKey) (count int) {
 	for part := range l.Machine.EachPriority(bag) {
-		count += l.reservations.bags[part].tuples
+		count += l.reservations.bags[part].count()
 	}
 	return count
 }
@@ -43,7 +43,7 @@ func (l *Leader) Picked(bag store.BagKey) (count int) {
 func (l *Leader) putAside(g *group, want int) {
 	at := g.free.Leads[0]
 	g.free.DropCurrent()
-	if l.Store.Bag(at.Bag).Live <= uint64(l.reservations.bags[at.Bag].tuples) { // A job that comes, or comes free, is a new lead.
+	if l.Store.Bag(at.Bag).Live <= uint64(l.reservations.bags[at.Bag].count()) { // A job that comes, or comes free, is a new lead.
 		return
 	}
 	l.needs.Rates.Want(at.Bag, want)

@@ -25,6 +25,11 @@ func (c *Call) park(queue *list.List) {
 	c.place = queue.InsertBefore(c, later)
 }
 
+func (c *Call) parkAsTaker() {
+	c.leader.waiters.takers++
+	c.park(&c.group.takers)
+}
+
 func (c *Call) reads() bool { return c.Kind == command.KindRead || c.Kind == command.KindWatch }
 
 // readQueue is where a read waits.
@@ -46,6 +51,7 @@ func (c *Call) unpark() {
 		}
 	} else {
 		c.group.takers.Remove(c.place)
+		c.leader.waiters.takers--
 		c.leader.forgetTwin(c)
 	}
 	c.place = nil

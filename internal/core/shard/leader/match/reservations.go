@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/google/btree"
-
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/shard/machine"
@@ -64,9 +62,9 @@ type Reservation struct {
 }
 
 type reservations struct {
-	bags map[store.BagKey]reserved
-	// spare is an empty tree, which saves the usual take from making one.
-	spare *btree.BTreeG[command.Span]
+	bags map[store.BagKey]*reserved
+	// spare is an empty one, which saves the usual take from making it.
+	spare *reserved
 	// offers are the reservations that wait for a commit. byAge may hold ended ones too.
 	offers map[uint64]*Reservation
 	byAge  []*Reservation
@@ -80,7 +78,7 @@ type reservations struct {
 
 func newReservations() reservations {
 	return reservations{
-		bags: map[store.BagKey]reserved{}, offers: map[uint64]*Reservation{}, lapsed: map[uint64]bool{},
+		bags: map[store.BagKey]*reserved{}, offers: map[uint64]*Reservation{}, lapsed: map[uint64]bool{},
 		ignoredAt: map[topology.NodeID]time.Duration{},
 	}
 }

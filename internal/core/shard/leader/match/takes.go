@@ -91,7 +91,7 @@ func (l *Leader) Enqueue(c *Call) {
 	if l.turnsAway(c) {
 		return
 	}
-	c.park(&g.takers)
+	c.parkAsTaker()
 	l.rememberTwin(c)
 	if c.IfNone != command.Wait || c.Kind == command.KindReserve {
 		g.undecided = append(g.undecided, c)
@@ -277,7 +277,7 @@ func (l *Leader) Stock(c *Call, held *Reservation) uint64 {
 	var free uint64
 	if bag != "" {
 		live := l.Machine.Live(bag)
-		free = live - min(live, uint64(l.reservations.bags[bag].tuples))
+		free = live - min(live, uint64(l.reservations.bags[bag].count()))
 	}
 	if g.Bag == "" {
 		return max(free, 1) // other bags may match too

@@ -1,6 +1,7 @@
 package match
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -65,28 +66,29 @@ func (l *Leader) AnswerTwins(decided *Call) {
 	}
 }
 
-// attemptID is the same for all copies of one attempt at a take. Every take looks it up, so it is small and hashes as plain memory.
-// Two names may have the same, which only delays one of the takes.
-type attemptID struct {
-	// A name has its space as the owner, its hash as seq, and a slot that no client has.
-	owner, seq    uint64
-	slot, attempt uint32
-}
+// attemptID is the same for all copies of one attempt at a take. Every take looks it up, so it is only a hash.
+// Two takes may have the same, which only delays one of them.
+type attemptID uint64
 
 func (c *Call) attemptID() attemptID {
 	r := c.Request()
-	if r.Name != "" {
-		return attemptID{owner: r.Space, seq: xxhash.Sum64String(r.Name), slot: math.MaxUint32, attempt: r.Attempt}
+	owner, seq, slot := r.Client, r.Seq, r.Slot
+	if r.Name != "" { // No client has this slot.
+		owner, seq, slot = r.Space, xxhash.Sum64String(r.Name), math.MaxUint32
 	}
-	return attemptID{owner: r.Client, seq: r.Seq, slot: r.Slot, attempt: r.Attempt}
+	var key [24]byte
+	binary.LittleEndian.PutUint64(key[:], owner)
+	binary.LittleEndian.PutUint64(key[8:], seq)
+	binary.LittleEndian.PutUint64(key[16:], uint64(slot)<<32|uint64(r.Attempt))
+	return attemptID(xxhash.Sum64(key[:]))
 }
 
 // proposeBehindTwin reports whether another copy of a take is in the log. If so, it logs c with no tuples,
 // which it would only keep from the caller's next take. Otherwise c is that copy until held ends.
 func (l *Leader) proposeBehindTwin(c *Call, held *Reservation) bool {
-	id := c.attemptID()
-	if !l.waiters.picking[id] {
-		l.waiters.picking[id], held.take = true, c
+	id, before := c.attemptID(), len(l.waiters.picking)
+	if l.waiters.picking[id] = true; len(l.waiters.picking) > before {
+		held.take = c
 		return false
 	}
 	c.Pick = &command.Pick{Signature: held.bag.Signature(), From: math.MaxUint64, Priority: held.bag.Priority()}

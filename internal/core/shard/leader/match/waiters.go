@@ -1,6 +1,7 @@
 package match
 
 import (
+	"bytes"
 	"cmp"
 	"container/list"
 	"encoding/binary"
@@ -82,6 +83,9 @@ type waiters struct {
 	// families maps a space, area, arity and first field, if bound, to classes.
 	families map[string][]*class
 	all      list.List
+	// latest is the group that was last asked for, or nil. takers counts those of all groups.
+	latest *group
+	takers int
 	// unsure groups have a probe whose only matches are reserved.
 	awake, idle, unsure []*group
 	// twins finds the queued copies of a request, which may have been sent twice.
@@ -122,6 +126,14 @@ func appendFamily(dst []byte, space uint64, area wire.Area, arity int) []byte {
 
 // groupOf returns the group of a pattern, making it if need be. paused is nil unless the group is to pass over those bags.
 func (l *Leader) groupOf(space uint64, area wire.Area, encoded []byte, paused *search.Paused) *group {
+	w := &l.waiters
+	if g := w.latest; g == nil || g.Space != space || g.class.area != area || g.Paused != paused || !bytes.Equal(g.text.encoded, encoded) {
+		w.latest = l.findGroup(space, area, encoded, paused)
+	}
+	return w.latest
+}
+
+func (l *Leader) findGroup(space uint64, area wire.Area, encoded []byte, paused *search.Paused) *group {
 	w := &l.waiters
 	if isLarge(encoded) {
 		defer func() { w.key, w.fields = nil, nil }()
@@ -197,7 +209,7 @@ func (l *Leader) dropIdleGroups() {
 	if len(w.idle) <= keptGroups && w.idleBytes*l.needs.Leaders() <= l.needs.MemoryBytes()/idleShare && l.Now() < w.dropAt {
 		return
 	}
-	w.dropAt, w.idleBytes = l.Now()+time.Second, 0
+	w.dropAt, w.idleBytes, w.latest = l.Now()+time.Second, 0, nil
 	for _, g := range w.idle {
 		g.isIdle = false
 		if g.users > 0 {

@@ -22,6 +22,9 @@ import (
 // Smaller entries, and smaller batches in them, are not worth waking another core for.
 var previewedEntryBytes, previewedBatchBytes = threshold.Of(16<<10, 64), threshold.Of(8<<10, 32)
 
+// After so many small outs and takes in a row, the rest of an entry is not searched. That would decode all of them twice.
+const mostPlainInARow = 32
+
 // Column blocks need only be copied, so they must fill several blocks. Otherwise the last, part-filled one would waste much memory.
 var LeastColumnBytes = threshold.Of(48<<10, 64)
 
@@ -179,10 +182,16 @@ func unpack(s *store.Shard, entry []byte, reserve func(size int64) bool) *unpack
 		}
 	}
 	var logged command.Logged
-	for _, rest := base.SplitEntry(entry); len(rest) > 0; {
+	plain := 0
+	for _, rest := base.SplitEntry(entry); len(rest) > 0 && plain < mostPlainInARow; {
 		var err error
 		if rest, err = u.decoder.Next(&logged, rest); err != nil {
 			break
+		}
+		if kind := logged.Command.Kind(); kind == command.KindOut || kind == command.KindTake {
+			plain++
+		} else {
+			plain = 0
 		}
 		switch c := logged.Command.(type) {
 		case *command.Settle:
@@ -193,6 +202,7 @@ func unpack(s *store.Shard, entry []byte, reserve func(size int64) bool) *unpack
 			for _, run := range c.Parcel.Runs {
 				if admit(len(run.Tuples)) {
 					add(run.Tuples, run)
+					plain = 0
 				}
 			}
 		}
