@@ -33,8 +33,7 @@ func (c *Client) out(ctx context.Context, tuples []Tuple, batch *Batch, opts []O
 	if err := applyOptions(&request, opts); err != nil {
 		return err
 	}
-	_, err := c.space.Call(ctx, &request)
-	return err
+	return c.space.CallInto(ctx, &request, new(wire.Reply))
 }
 
 // In removes and returns a match, waiting for one. The removal is final: use
@@ -84,8 +83,8 @@ func (c *Client) Acknowledge(ctx context.Context, p Pattern, n int, id string) e
 }
 
 func (c *Client) matchOne(ctx context.Context, op wire.Op, p Pattern, opts []Option) (Tuple, bool, error) {
-	reply, err := c.match(ctx, &wire.Request{Op: op}, p, opts)
-	if err != nil || reply.Count == 0 {
+	var reply wire.Reply
+	if err := c.matchInto(ctx, &wire.Request{Op: op}, p, opts, &reply); err != nil || reply.Count == 0 {
 		return nil, false, err
 	}
 	t, err := decodeOne(reply.Tuples)
@@ -102,17 +101,23 @@ func (c *Client) takeMany(ctx context.Context, op wire.Op, p Pattern, n int, opt
 }
 
 // match runs a request that carries a pattern.
-func (c *Client) match(ctx context.Context, request *wire.Request, p Pattern, opts []Option) (wire.Reply, error) {
+func (c *Client) match(ctx context.Context, request *wire.Request, p Pattern, opts []Option) (reply wire.Reply, err error) {
+	err = c.matchInto(ctx, request, p, opts, &reply)
+	return reply, err
+}
+
+// matchInto is match with a small stack, since very many goroutines may wait in it.
+func (c *Client) matchInto(ctx context.Context, request *wire.Request, p Pattern, opts []Option, reply *wire.Reply) error {
 	e := newEncoder()
 	defer e.Release()
 	request.Pattern = e.encode(p)
 	if e.err != nil {
-		return wire.Reply{}, e.err
+		return e.err
 	}
 	if err := applyOptions(request, opts); err != nil {
-		return wire.Reply{}, err
+		return err
 	}
-	return c.space.Call(ctx, request)
+	return c.space.CallInto(ctx, request, reply)
 }
 
 // batchMax turns "up to n" into a request's Max.

@@ -33,21 +33,32 @@ func (s *Space) Other(name string) *Space {
 
 // Call runs a request on the space, and leaves the space's ID in it. A later page or batch brings the first
 // one's ID, so that it fails if the space was emptied meanwhile.
-func (s *Space) Call(ctx context.Context, request *wire.Request) (wire.Reply, error) {
+func (s *Space) Call(ctx context.Context, request *wire.Request) (reply wire.Reply, err error) {
+	err = s.CallInto(ctx, request, &reply)
+	return reply, err
+}
+
+// CallInto is Call with a small stack, as in [session.Session.CallInto].
+func (s *Space) CallInto(ctx context.Context, request *wire.Request, reply *wire.Reply) error {
 	if err := s.AwaitLoops(ctx, request); err != nil {
-		return wire.Reply{}, err
+		return err
 	}
-	return s.callAtOnce(ctx, request)
+	return s.callAtOnceInto(ctx, request, reply)
 }
 
 // callAtOnce is Call without regard for loops that work ahead.
 func (s *Space) callAtOnce(ctx context.Context, request *wire.Request) (reply wire.Reply, err error) {
+	err = s.callAtOnceInto(ctx, request, &reply)
+	return reply, err
+}
+
+func (s *Space) callAtOnceInto(ctx context.Context, request *wire.Request, reply *wire.Reply) (err error) {
 	if request.Space == 0 {
 		if request.Space, err = s.Session.SpaceID(ctx, s.Name); err != nil {
-			return reply, err
+			return err
 		}
 	}
-	return s.Session.Call(ctx, request)
+	return s.Session.CallInto(ctx, request, reply)
 }
 
 // Pages yields the replies of a whole scan. The pattern's memory must never change, since pages that

@@ -47,6 +47,7 @@ type node struct {
 	mu        sync.Mutex
 	pongDelay time.Duration
 	frozen    bool
+	holdsBack bool
 	pings     int
 }
 
@@ -136,7 +137,8 @@ func (n *node) serve(welcome *wire.Welcome, accepted chan<- *node) {
 		n.mu.Lock()
 		n.pings++
 		if !n.frozen {
-			time.AfterFunc(n.pongDelay+time.Microsecond, func() { n.reply(request, wire.Reply{}) })
+			pong := wire.Reply{HeldBack: n.holdsBack}
+			time.AfterFunc(n.pongDelay+time.Microsecond, func() { n.reply(request, pong) })
 		}
 		n.mu.Unlock()
 	}

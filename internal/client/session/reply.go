@@ -75,12 +75,15 @@ func (s *Session) receive(reply *wire.Reply) {
 			s.afterReply = s.recalls.callbacks[reply.Recall]
 		case reply.Slot == listSlot:
 			s.hearOfList(reply)
+		case reply.Slot == roomSlot:
+			s.hearOfRoom(reply)
 		case reply.Slot == roundTripSlot:
 			s.conn.roundTrip = min(s.conn.roundTrip, now()-s.conn.adoptedAt)
 		case reply.Code == "" && s.conn.pongDue: // With a code it is the node's reason for hanging up, and unasked it is a keep-alive.
 			s.conn.pongDue = false
 			s.slack.observe(s.conn.pingedAt, now())
 			s.noteAlive()
+			s.hearOfRoom(reply)
 		}
 		return
 	}

@@ -90,6 +90,7 @@ type Session struct {
 	shortestLease atomic.Uint64
 	spaces        map[string]uint64
 	throttles     map[takeKind]*throttle
+	burst         burstWatch
 	hint          hint
 	recalls       recalls
 	wide          wideBags

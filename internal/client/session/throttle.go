@@ -6,18 +6,27 @@ import (
 	"maps"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A take that a node holds back costs it memory and a slot's record on every replica, and its time-out costs more. Here all
-// that is free. So once a node says that a take has mostly waited for room, the session keeps only some takes of that pattern
-// under way. They stand for the rest, which could match nothing else. If they are parked, the rest wait for a match too.
+// that is free. So the session keeps only some takes of one pattern under way. They stand for the rest, which could match nothing else.
+//
+// The limit falls with each reply that has mostly waited for room, and rises with the others. But replies come too late to stop the
+// first burst of an overload, and parked takes get none. So a limit begins as soon as many takes are open. While takes wait for it,
+// the session pings, and doubles it with each pong which says that none is held back. A crowd is thus parked within a few round trips.
 
 const (
 	leastTakes, firstTakes = 2, 16
+	// From manyOpen requests on, equal takes get a limit before any has been held back.
+	manyOpen = 2 * firstTakes
+	// roomSlot marks the pings that ask for room.
+	roomSlot = 3
 	// takesStep is how far each reply moves the limit, so one round of replies moves it by a quarter.
 	takesStep = 0.25
-	// A throttle outlasts the last take that was held back by throttleMemory, or the next burst would pass whole.
+	// A throttle outlasts the last take that waited or was held back by throttleMemory, or the next burst would pass whole.
 	throttleMemory = 2 * time.Second
 )
 
@@ -34,16 +43,34 @@ type throttle struct {
 	kind     takeKind
 	limit    float64
 	underWay int
-	waiting  list.List
+	// waking are those of underWay whose callers have yet to send them.
+	waking  int
+	waiting list.List
 	// took is how long the last take that was held back was under way, and heldAt when it ended.
 	took, heldAt time.Duration
+	// neededAt is when a take last waited, here or at the node.
+	neededAt time.Duration
+}
+
+// burstWatch is what a session keeps to meet a burst of takes.
+type burstWatch struct {
+	// lastPattern is the hash of the latest take that began beside many others.
+	lastPattern uint64
+	// askedOn is the connection that owes a pong with roomSlot, or nil.
+	askedOn *connection
 }
 
 // waitingTake gets a value on turn once it counts as under way.
 type waitingTake struct {
 	turn chan struct{}
-	// deadline is zero if it has none.
-	deadline time.Time
+	// deadline is 0 if it has none.
+	since, deadline time.Duration
+}
+
+// mayRunOut reports whether the take has used half of its time, or has too little left for a way that takes so long.
+func (w *waitingTake) mayRunOut(way time.Duration) bool {
+	at := now()
+	return w.deadline != 0 && w.deadline-at <= max(at-w.since, 2*way)
 }
 
 // isThrottled leaves out named takes, since one may be a retry that has already won.
@@ -55,10 +82,7 @@ func kindOf(r *wire.Request) takeKind { return takeKind{r.Space, r.Op, r.Area, s
 
 // awaitThrottle gives up the lock while it waits. Unless it fails, r then counts as under way in the throttle that it returns, if any.
 func (s *Session) awaitThrottle(ctx context.Context, r *wire.Request) (*throttle, error) {
-	if len(s.throttles) == 0 || !isThrottled(r) {
-		return nil, nil
-	}
-	t := s.throttles[kindOf(r)]
+	t := s.throttleFor(r)
 	if t == nil {
 		return nil, nil
 	}
@@ -66,18 +90,25 @@ func (s *Session) awaitThrottle(ctx context.Context, r *wire.Request) (*throttle
 		t.underWay++
 		return t, nil
 	}
-	w := &waitingTake{turn: make(chan struct{}, 1)}
-	w.deadline, _ = ctx.Deadline()
+	w := &waitingTake{turn: make(chan struct{}, 1), since: now()}
+	if deadline, ok := ctx.Deadline(); ok {
+		w.deadline = deadline.Sub(epoch)
+	}
 	place := t.waiting.PushBack(w)
-	s.mu.Unlock()
+	t.neededAt = w.since
+	s.askForRoom(t)
+	s.unlockAndFlush()
 	select {
 	case <-w.turn:
 		s.mu.Lock()
+		t.waking--
+		s.askForRoom(t)
 		return t, nil
 	case <-ctx.Done():
 	}
 	s.mu.Lock()
 	if t.waiting.Remove(place); len(w.turn) > 0 {
+		t.waking--
 		s.leaveThrottle(t)
 	}
 	if s.conn == nil {
@@ -86,53 +117,101 @@ func (s *Session) awaitThrottle(ctx context.Context, r *wire.Request) (*throttle
 	return nil, TimedOut(ctx.Err())
 }
 
+// throttleFor returns r's throttle, or nil. A new one allows as many takes again as the session has requests open.
+func (s *Session) throttleFor(r *wire.Request) *throttle {
+	if len(s.throttles) == 0 && s.outstanding < manyOpen || !isThrottled(r) {
+		return nil
+	}
+	if t := s.throttles[kindOf(r)]; t != nil || s.outstanding < manyOpen {
+		return t
+	}
+	if pattern := xxhash.Sum64(r.Pattern); pattern != s.burst.lastPattern {
+		s.burst.lastPattern = pattern
+		return nil
+	}
+	return s.addThrottle(kindOf(r), s.outstanding, now()-throttleMemory)
+}
+
 func (t *throttle) hasRoom() bool { return t.underWay < int(t.limit) }
+
+// mayDouble is false while replies set the limit. That also covers a node of release 0.6, whose pongs never say that takes are held back.
+func (t *throttle) mayDouble() bool {
+	return t.waiting.Len() > 0 && t.waking == 0 && now()-t.heldAt >= throttleMemory
+}
+
+func (s *Session) askForRoom(t *throttle) {
+	if s.conn != nil && s.burst.askedOn != s.conn && t.mayDouble() {
+		s.burst.askedOn = s.conn
+		s.conn.queue(&wire.Request{Op: wire.OpPing, Slot: roomSlot, Seq: pingSeq})
+	}
+}
+
+// hearOfRoom takes in a pong. After one that says no, the next take or the watchdog's next ping asks again.
+func (s *Session) hearOfRoom(pong *wire.Reply) {
+	if pong.Slot == roomSlot {
+		s.burst.askedOn = nil
+	}
+	if pong.HeldBack || pong.Code != "" {
+		return
+	}
+	for _, t := range s.throttles {
+		if t.mayDouble() {
+			t.limit *= 2
+			t.letGo()
+		}
+	}
+}
 
 // adjustThrottle takes in the final reply to c.
 func (s *Session) adjustThrottle(c *call, reply *wire.Reply) {
 	switch t := c.throttle; {
 	case t == nil && reply.HeldBack && isThrottled(&c.request) && s.outstanding > firstTakes:
-		s.addThrottle(kindOf(&c.request))
+		s.addThrottle(kindOf(&c.request), firstTakes, now())
 	case t == nil:
 	case reply.HeldBack:
 		t.limit, t.took = max(t.limit-takesStep, leastTakes), now()-c.throttledAt
-		t.heldAt = now()
+		t.heldAt, t.neededAt = now(), now()
 	case reply.Code != "": // A time-out is no sign of room.
 	case t.waiting.Len() > 0:
-		t.limit += takesStep
-	case now()-t.heldAt >= throttleMemory:
+		t.limit, t.neededAt = t.limit+takesStep, now()
+	case now()-t.neededAt >= throttleMemory:
 		s.dropThrottle(t)
 	}
 }
 
-// leaveThrottle ends a take's time under way, and lets the next ones go. It passes over those that would
-// time out on their way, or else in a long overload each would leave just before its deadline.
+// leaveThrottle ends a take's time under way, and lets the next ones go.
 func (s *Session) leaveThrottle(t *throttle) {
-	if t == nil {
-		return
-	}
-	t.underWay--
-	for t.hasRoom() && t.waiting.Len() > 0 {
-		w := t.waiting.Remove(t.waiting.Front()).(*waitingTake)
-		if w.deadline.IsZero() || t.waiting.Len() == 0 || time.Until(w.deadline) > 2*t.took {
-			t.underWay++
-			w.turn <- struct{}{}
-		}
+	if t != nil {
+		t.underWay--
+		t.letGo()
 	}
 }
 
-// addThrottle drops the idle throttles once there are mostThrottles, since a program may use each pattern only once.
-func (s *Session) addThrottle(kind takeKind) {
-	const mostThrottles = 64
-	if s.throttles[kind] != nil {
-		return
+// letGo starts as many takes as there is room for. The newest goes first while the oldest may run out of time,
+// or else in a long overload each would leave just before its deadline, and be cancelled or released.
+func (t *throttle) letGo() {
+	for t.hasRoom() && t.waiting.Len() > 0 {
+		next := t.waiting.Front()
+		if next.Value.(*waitingTake).mayRunOut(t.took) {
+			next = t.waiting.Back()
+		}
+		t.underWay++
+		t.waking++
+		t.waiting.Remove(next).(*waitingTake).turn <- struct{}{}
 	}
-	if len(s.throttles) == mostThrottles {
+}
+
+// addThrottle returns the kind's throttle, or nil if there are too many. It drops the
+// idle ones once there are mostThrottles, since a program may use each pattern only once.
+func (s *Session) addThrottle(kind takeKind, limit int, heldAt time.Duration) *throttle {
+	const mostThrottles = 64
+	if s.throttles[kind] == nil && len(s.throttles) == mostThrottles {
 		maps.DeleteFunc(s.throttles, func(_ takeKind, t *throttle) bool { return t.underWay == 0 })
 	}
-	if len(s.throttles) < mostThrottles {
-		s.throttles[kind] = &throttle{kind: kind, limit: firstTakes, heldAt: now()}
+	if s.throttles[kind] == nil && len(s.throttles) < mostThrottles {
+		s.throttles[kind] = &throttle{kind: kind, limit: float64(limit), heldAt: heldAt, neededAt: now()}
 	}
+	return s.throttles[kind]
 }
 
 func (s *Session) dropThrottle(t *throttle) {

@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -122,6 +123,66 @@ func TestATakeThatWouldTimeOutOnItsWayLetsTheNextGo(t *testing.T) {
 		n.reply(underWay[0], wonLate)
 		n.reply(underWay[1], wonLate)
 		require.EqualValues(t, 1, n.expect(wire.OpIn).Max)
+	})
+}
+
+func TestTheFirstBurstWaitsInTheSessionUntilTheNodeShowsRoom(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
+		const burst = 2000
+		setHeldBack := func(is bool) {
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			n.holdsBack, n.pongDelay = is, 10*time.Millisecond
+		}
+		setHeldBack(true)
+		for range burst {
+			begin(t.Context(), s, take)
+		}
+		time.Sleep(time.Second)
+		first := len(n.arrived())
+		require.LessOrEqual(t, first, 2*manyOpen+2)
+
+		setHeldBack(false)
+		var later int
+		for later == 0 {
+			time.Sleep(time.Millisecond)
+			later = len(n.arrived())
+		}
+		require.Less(t, later, first, "one pong doubles the limit once")
+		time.Sleep(60 * time.Millisecond)
+		require.Equal(t, burst, first+later+len(n.arrived()), "a crowd is parked in a few round trips, with no reply to any take")
+	})
+}
+
+func TestTakesOfDifferentPatternsNeverWaitInTheSession(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
+		for i := range 10 * manyOpen {
+			own := take
+			own.Pattern = []byte(strconv.Itoa(i))
+			begin(t.Context(), s, own)
+		}
+		require.Len(t, n.arrived(), 10*manyOpen)
+	})
+}
+
+func TestTheNewestTakeGoesFirstOnceTheOldestHasUsedHalfItsTime(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
+		underWay := fillThrottle(t, s, n)
+		for i := range 4 {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			numbered := take
+			numbered.Max = uint32(i)
+			begin(ctx, s, numbered)
+			time.Sleep(100 * time.Millisecond)
+		}
+		n.reply(underWay[0], won)
+		require.EqualValues(t, 0, n.expect(wire.OpIn).Max)
+		time.Sleep(300 * time.Millisecond)
+		for i, next := range []int{3, 2, 1} { // None is passed over for good.
+			n.reply(underWay[1+i], won)
+			require.EqualValues(t, next, n.expect(wire.OpIn).Max)
+		}
 	})
 }
 

@@ -83,3 +83,18 @@ func TestAReplySaysWhetherItsTakeMostlyWaitedForRoom(t *testing.T) {
 		require.Equal(t, isHeldBack, w.expectReply().HeldBack)
 	}
 }
+
+func TestAPongSaysWhetherOneOfTheClientsTakesIsHeldBack(t *testing.T) {
+	r := newRig(t, wire.LatestVersion)
+	makeRoom, taker, other := r.fillWindow(), r.connect(1), r.connect(2)
+	isHeld := func(w *worker) bool {
+		w.send(wire.Request{Op: wire.OpPing})
+		return w.expectReply().HeldBack
+	}
+	taker.send(wire.Request{Op: wire.OpIn, Pattern: encode("job")})
+	taker.expectNoReply()
+	require.True(t, isHeld(taker))
+	require.False(t, isHeld(other))
+	makeRoom()
+	require.False(t, isHeld(taker))
+}

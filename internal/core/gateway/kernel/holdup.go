@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/link"
@@ -10,11 +11,23 @@ import (
 // wasMostlyHeld reports whether a take has waited for room for longer than for its shard. The library then sends fewer at once.
 func (r *Request) wasMostlyHeld() bool {
 	const brief = 10 * time.Millisecond
-	if len(r.calls) == 0 || r.Op != wire.OpIn && r.Op != wire.OpClaim {
+	if !r.isCalledTake() {
 		return false
 	}
 	held := r.Gateway.Links.HeldFor(r.calls[len(r.calls)-1])
 	return held > brief && 2*held > r.Gateway.Env.Now()-r.began
+}
+
+// hasHeldTake reports whether one of the client's takes waits for room. Its pongs say so, and the library then sends no more at once.
+func (c *Client) hasHeldTake() bool {
+	return c.gateway.Links.HeldCalls() > 0 && slices.ContainsFunc(c.running, func(r *Request) bool {
+		return r != nil && r.isCalledTake() && r.calls[len(r.calls)-1].HeldBack()
+	})
+}
+
+// isCalledTake reports whether the request is an in or a claim that has made a call.
+func (r *Request) isCalledTake() bool {
+	return len(r.calls) > 0 && (r.Op == wire.OpIn || r.Op == wire.OpClaim)
 }
 
 // Holdup is the calls that the gateway holds back.

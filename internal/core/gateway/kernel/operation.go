@@ -260,6 +260,6 @@ func (o *ping) Start() {
 
 func (o *ping) answer(body []byte) {
 	if o.Client.IsOpen() {
-		o.Client.send(o.Request.Request, &wire.Reply{Stamp: o.Gateway.Links.Clock.Now(), Body: body})
+		o.Client.send(o.Request.Request, &wire.Reply{Stamp: o.Gateway.Links.Clock.Now(), Body: body, HeldBack: o.Client.hasHeldTake()})
 	}
 }
