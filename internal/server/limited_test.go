@@ -117,6 +117,7 @@ func tourRequests(t *testing.T, f *fixture, token string) map[wire.Op][]wire.Rep
 	settled := claim()
 	ask(wire.Request{Op: wire.OpSettle, Shard: settled.Shard, Saves: []wire.Save{{Claim: settled.Secret, Serial: 1, State: job}}})
 	ask(wire.Request{Op: wire.OpGetState, Claim: settled, Value: &wire.Value{Serial: 1}})
+	ask(wire.Request{Op: wire.OpAskTurn, ForClaim: settled, Value: &wire.Value{Size: 1 << 20}})
 	ask(wire.Request{Op: wire.OpHeld, Pattern: jobs})
 	ask(wire.Request{Op: wire.OpSettle, Shard: settled.Shard, Groups: []wire.Group{{Ending: wire.EndFinish, Claims: []uint64{settled.Secret}}}})
 	for _, op := range []wire.Op{wire.OpRenew, wire.OpFinish, wire.OpRelease, wire.OpFail} {

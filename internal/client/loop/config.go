@@ -50,8 +50,8 @@ type Config struct {
 	Grace time.Duration
 	// GraceOver, when it is closed, ends the grace. It is for a notice that brings its own deadline.
 	GraceOver <-chan struct{}
-	// HasDeadline, unless it is nil, reports whether such a notice has come.
-	HasDeadline func() bool
+	// GraceEnd, unless it is nil, returns when that will be, or nil until such a notice has come.
+	GraceEnd func() *time.Time
 	// SignalGrace is how long an ending waits after [Slot.Defer].
 	SignalGrace time.Duration
 }

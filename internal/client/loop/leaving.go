@@ -106,7 +106,7 @@ func (l *loop) isAtEnd(room uint64) bool {
 
 // partAfterSave stops a run that has nothing more to save before its worker goes, unless its loop is to wait for it.
 func (h *handling) partAfterSave() {
-	if l := h.loop; l.Grace > 0 || l.HasDeadline != nil && l.HasDeadline() || l.departure.hasBegun.Load() {
+	if l := h.loop; l.Grace > 0 || l.GraceEnd != nil && l.GraceEnd() != nil || l.departure.hasBegun.Load() {
 		h.part()
 	}
 }

@@ -24,6 +24,7 @@ func (l *loop) awaitNotice() {
 		return
 	}
 	l.stopSoftly(ErrDrained)
+	l.noticedAt.Store(new(time.Now()))
 	l.space.Saver.Hurry()
 	if l.giveNotice(); l.Grace > 0 {
 		defer time.AfterFunc(l.Grace, l.stopWorking).Stop()

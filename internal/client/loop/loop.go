@@ -95,6 +95,7 @@ type loop struct {
 	// noticed ends with the notice, or when working does.
 	noticed    context.Context
 	giveNotice context.CancelFunc
+	noticedAt  atomic.Pointer[time.Time]
 	departure  departure
 	// vacated ends once no handler is running after the notice.
 	vacated     context.Context

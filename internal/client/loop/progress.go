@@ -14,7 +14,7 @@ import (
 // Package progress sends the states that jobs save. The loop tells it when a run began, and when the worker has notice.
 
 // ErrSavedAtNotice is the cause with which a handler's context ends once a state that it saved during the grace
-// is stored. The rest of the grace would be lost work, so the job goes back at no cost. So does a job whose worker is no longer needed.
+// is stored, or cannot be stored in time. The rest of the grace would be lost work, so the job goes back at no cost. So does a job whose worker is no longer needed.
 var ErrSavedAtNotice = errors.New("the worker is about to leave, and the job has saved its progress")
 
 var errHandedOn = errors.New("the job is far behind and has saved its progress, so another worker goes on with it")
@@ -36,12 +36,35 @@ func ProgressOf(ctx context.Context) (*progress.Run, error) {
 		return run, nil
 	}
 	start := progress.Start{At: time.Now().Add(h.started - clock()), Notice: h.loop.noticed.Done(), Part: h.partAfterSave}
-	start.SignalGrace, start.Unstopped = h.loop.SignalGrace, h.loop.unstopped
+	start.SignalGrace, start.Unstopped, start.Deadline = h.loop.SignalGrace, h.loop.unstopped, h.loop.deadlineOfState
 	start.Meter = h.loop.meter.NewSaves(h.claim.Saved != nil)
 	start.IsSpare, start.HandOn = &h.loop.departure.hasBegun, func() { h.stopAfterSave(errHandedOn) }
 	run := h.claim.Progress(start)
 	h.progress.Store(run)
 	return run, nil
+}
+
+// A machine outlives its grace by some time, in which states are stored and jobs go back. A large state
+// that has to wait for its turn may use lateSaves of that, or stoppedSaves from when it was made if the grace was over then.
+const lateSaves, stoppedSaves = 5 * time.Second, 10 * time.Second
+
+// deadlineOfState returns the zero time unless the worker has notice, and its grace is limited.
+func (l *loop) deadlineOfState(made time.Time) time.Time {
+	var end *time.Time
+	if l.GraceEnd != nil {
+		end = l.GraceEnd()
+	}
+	if at := l.noticedAt.Load(); end == nil && at != nil && l.Grace > 0 {
+		end = new(at.Add(l.Grace))
+	}
+	switch {
+	case end == nil:
+		return time.Time{}
+	case made.After(*end):
+		return made.Add(stoppedSaves)
+	default:
+		return end.Add(lateSaves)
+	}
 }
 
 // SinceRequest returns how long ago the claim of a [Handler]'s job was asked for. Its state is no older than that.

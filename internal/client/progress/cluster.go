@@ -20,7 +20,7 @@ type Cluster interface {
 	// CheckSaves returns an error if no state can be saved yet.
 	CheckSaves() error
 	// Put stores the bytes of a large state. The save that names the value uses it up, whatever its answer.
-	Put(ctx context.Context, claim Claim, state io.ReadSeeker) (*wire.Value, error)
+	Put(ctx context.Context, claim Claim, state io.ReadSeeker, turn values.Turn) (*wire.Value, error)
 	// Save returns the final answer to each save, however long that takes, or an error once the connection is closed. The node may keep them for linger.
 	// handOn has the indexes of the stored ones whose runs should hand their jobs on.
 	Save(linger time.Duration, space uint64, shard uint32, saves []wire.Save) (errs []error, handOn []uint32)
@@ -34,9 +34,9 @@ func Over(s *session.Session) Cluster { return connected{s} }
 
 type connected struct{ *session.Session }
 
-func (c connected) Put(ctx context.Context, claim Claim, state io.ReadSeeker) (value *wire.Value, err error) {
+func (c connected) Put(ctx context.Context, claim Claim, state io.ReadSeeker, turn values.Turn) (value *wire.Value, err error) {
 	for {
-		if value, err = (values.Client{Session: c.Session}).PutState(ctx, claim.Space, claim.ID, state); ctx.Err() != nil || !c.pausesFor(err) {
+		if value, err = (values.Client{Session: c.Session}).PutState(ctx, claim.Space, claim.ID, state, turn); ctx.Err() != nil || errors.Is(err, errTooLate) || !c.pausesFor(err) {
 			return value, err
 		}
 		if _, err := state.Seek(0, io.SeekStart); err != nil {

@@ -97,7 +97,9 @@ type Start struct {
 	MaxAge time.Duration
 	// Notice, unless it is nil, is closed when the machine is about to go. The first save after that leaves at once.
 	Notice <-chan struct{}
-	// Part, unless it is nil, is called once such a save is stored, and before anybody hears of that. It must not block or use the run.
+	// Deadline, unless it is nil, returns by when a state that was made at some time must be stored, or the zero time. See deadline.go.
+	Deadline func(made time.Time) time.Time
+	// Part, unless it is nil, is called once such a save is stored or turns out to be too late, and before anybody hears of that. It must not block or use the run.
 	Part func()
 	// HandOn, unless it is nil, is called like Part when the cluster asks for the job to go to another worker.
 	HandOn func()

@@ -230,7 +230,8 @@ func (s *Saver) sendLarge(r *Run) {
 	var err error
 	release := func() { room.free.Release(size) }
 	if began := time.Now(); d != nil && !d.isSmall() {
-		if d.value, err = s.cluster.Put(r.life, r.claim, &moving{d.reader(), r}); err == nil {
+		turn := values.Turn{Size: d.size, Wait: func(expected time.Duration) error { return r.waitInQueue(d, expected) }}
+		if d.value, err = s.cluster.Put(r.life, r.claim, &moving{d.reader(), r}, turn); err == nil {
 			release = func() { room.release(size, time.Since(began)/time.Duration(max(d.size/size, 1))) }
 		}
 	}
@@ -326,6 +327,9 @@ func (s *Saver) hear(runs []*Run, errs []error, handOn []uint32) {
 				r.waiting, d = d, nil
 			}
 		default:
+			if errors.Is(err, errTooLate) {
+				r.noteTooLate(d)
+			}
 			if r.refused, r.refusal = d.serial, err; now >= s.nextWarning {
 				s.nextWarning = now + warnEvery
 				go s.cluster.Log("a job's state was not saved, and its last save stays: %v", err)

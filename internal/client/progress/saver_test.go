@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/client/meter"
+	"github.com/shardline/shardline/internal/client/values"
 	"github.com/shardline/shardline/internal/protocol/bill"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -38,6 +39,8 @@ type fakeCluster struct {
 	logged []string
 	// delayPut, unless it is nil, is the time that a put takes.
 	delayPut func()
+	// queue is how long a put waits for its turn.
+	queue time.Duration
 }
 
 func inBubble(t *testing.T, test func(t *testing.T, c *fakeCluster)) {
@@ -70,10 +73,16 @@ func (c *fakeCluster) CheckSaves() error { return nil }
 // downShard answers no put.
 const downShard = 1
 
-func (c *fakeCluster) Put(ctx context.Context, claim Claim, state io.ReadSeeker) (*wire.Value, error) {
+func (c *fakeCluster) Put(ctx context.Context, claim Claim, state io.ReadSeeker, turn values.Turn) (*wire.Value, error) {
 	if claim.ID.Shard == downShard {
 		<-ctx.Done()
 		return nil, ctx.Err()
+	}
+	for left := c.queue - time.Second; left >= 0; left -= time.Second {
+		time.Sleep(time.Second)
+		if err := turn.Wait(left); err != nil {
+			return nil, err
+		}
 	}
 	if c.delayPut != nil {
 		c.delayPut()

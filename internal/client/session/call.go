@@ -356,7 +356,7 @@ func changesSetting(r *wire.Request) bool {
 func cancellable(op wire.Op) bool {
 	switch op {
 	case wire.OpIn, wire.OpInp, wire.OpClaim, wire.OpUpdate, wire.OpRequeue, wire.OpMove,
-		wire.OpRd, wire.OpRdp, wire.OpCount, wire.OpScan, wire.OpTop, wire.OpHeld, wire.OpGetState, wire.OpWait, wire.OpLinkStage, wire.OpWatch, wire.OpBag, wire.OpGetPiece, wire.OpValues:
+		wire.OpRd, wire.OpRdp, wire.OpCount, wire.OpScan, wire.OpTop, wire.OpHeld, wire.OpGetState, wire.OpAskTurn, wire.OpWait, wire.OpLinkStage, wire.OpWatch, wire.OpBag, wire.OpGetPiece, wire.OpValues:
 		return true
 	default:
 		return false

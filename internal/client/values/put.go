@@ -66,12 +66,18 @@ type put struct {
 	source io.Reader
 	// isState is set if the value is for a save.
 	isState bool
+	turn    Turn
 	// hash and the value's Size cover all that has been read.
 	hash  hash.Hash
 	value wire.Value
 }
 
 func (p *put) run(ctx context.Context) error {
+	if p.isState {
+		if err := p.awaitTurn(ctx); err != nil {
+			return err
+		}
+	}
 	first, err := p.read()
 	if err != nil {
 		return err

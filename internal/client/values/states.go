@@ -22,7 +22,7 @@ func (c Client) Save(ctx context.Context, space uint64, claim wire.ClaimID, seri
 	}
 	if len(head) <= limits.InlineStateBytes {
 		save.State = head
-	} else if save.Value, err = c.PutState(ctx, space, claim, unread(source, head)); err != nil {
+	} else if save.Value, err = c.PutState(ctx, space, claim, unread(source, head), Turn{}); err != nil {
 		return err
 	}
 	reply, err := c.call(ctx, wire.Request{Op: wire.OpSettle, Space: space, Shard: claim.Shard, Saves: []wire.Save{save}})
@@ -42,10 +42,32 @@ func unread(source io.Reader, head []byte) io.Reader {
 	return io.MultiReader(bytes.NewReader(head), source)
 }
 
-// PutState uploads a large state, and returns the Value of the [wire.Save] that is to store it. That save uses the value up,
+// Turn says how a state waits until its node has room for it. In a wave of saves that can take a while.
+type Turn struct {
+	// Size is the state's, or 0 if that is not known.
+	Size int64
+	// Wait, unless it is nil, hears about once a second how long the state will take to be stored, which is 0 if
+	// no state is getting through. If it returns an error, the put ends with that, and has sent nothing.
+	Wait func(expected time.Duration) error
+}
+
+func (p *put) awaitTurn(ctx context.Context) error {
+	for p.Session.ClusterVersion() >= wire.Version7 {
+		reply, err := p.call(ctx, wire.Request{Op: wire.OpAskTurn, Space: p.space, ForClaim: p.claim, Value: &wire.Value{Size: uint64(p.turn.Size)}})
+		if err == nil && !reply.Changed && p.turn.Wait != nil {
+			err = p.turn.Wait(time.Duration(reply.Count) * time.Millisecond)
+		}
+		if err != nil || reply.Changed {
+			return err
+		}
+	}
+	return nil
+}
+
+// PutState uploads a large state in its turn, and returns the Value of the [wire.Save] that is to store it. That save uses the value up,
 // whatever its answer. Unlike a job's other puts, it fails at once for lack of room.
-func (c Client) PutState(ctx context.Context, space uint64, claim wire.ClaimID, source io.Reader) (*wire.Value, error) {
-	value, err := c.put(ctx, put{space: space, claim: &claim, source: source, isState: true})
+func (c Client) PutState(ctx context.Context, space uint64, claim wire.ClaimID, source io.Reader, turn Turn) (*wire.Value, error) {
+	value, err := c.put(ctx, put{space: space, claim: &claim, source: source, isState: true, turn: turn})
 	if err != nil {
 		return nil, err
 	}

@@ -75,6 +75,7 @@ func New(e env.Env, links *link.Links, c kernel.Cluster, memoryBytes int64) *Gat
 	w.campaign = campaign.New(k, w.prober)
 	w.manage = manage.New(k, w.inspect.AnnounceSpaces)
 	w.carry = carry.New(k)
+	w.values = values.New(k)
 	links.OnMemo, links.OnStall, links.OnOverdue = w.inspect.ReceiveMemo, w.carry.StartCarrier, w.carry.CarryOverdue
 	return g
 }
@@ -87,6 +88,7 @@ func (g *Gateway) Flush() (more bool) {
 	w.finish.Flush()
 	w.query.MergeTops()
 	g.FlushShares()
+	w.values.Flush()
 	w.watch.Flush()
 	g.Places.Flush(g.Env.Now())
 	return w.query.IsMerging()
@@ -104,6 +106,7 @@ func (g *Gateway) Tick() {
 	w.take.KeepAttempts()
 	g.MoveClients()
 	w.carry.Tick()
+	w.values.Tick()
 	w.fleets.Tick()
 	g.WatchForCutOff()
 }
@@ -134,6 +137,7 @@ type wiring struct {
 	inspect  *inspect.Room
 	fleets   *fleets.Room
 	carry    *carry.Room
+	values   *values.Room
 }
 
 // OperationFor says which room serves each request.
@@ -160,7 +164,7 @@ func (w *wiring) OperationFor(r *wire.Request, isDirected bool, view *topology.V
 		return w.manage.OperationFor(r)
 	default:
 		if r.Op.IsOfValues() || r.Op == wire.OpGetState {
-			return values.OperationFor(r.Op)
+			return w.values.OperationFor(r.Op)
 		}
 		if o := bulk.OperationFor(r, view); o != nil {
 			return o

@@ -14,7 +14,7 @@ var ErrValueTooLarge = errcode.New(errcode.TooLarge, "a value has at most %d GiB
 func Pieces(size uint64) uint64 { return max((size+limits.PieceBytes-1)/limits.PieceBytes, 1) }
 
 // IsOfValues reports whether op is one of those on large values.
-func (op Op) IsOfValues() bool { return OpBeginPut <= op && op <= OpDeleteValue }
+func (op Op) IsOfValues() bool { return OpBeginPut <= op && op <= OpDeleteValue || op == OpAskTurn }
 
 // A piece is stored and read as a tuple of one field, whose length always takes four bytes.
 const pieceStart, pieceHeadBytes = "\x91\xc6", 6

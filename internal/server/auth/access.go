@@ -44,7 +44,7 @@ func (g *Grant) Check(r *wire.Request, catalog Catalog) error {
 		return g.checkAdmin(r, catalog)
 	case r.Op == wire.OpSetBag && g.Role != Admin:
 		return errcode.New(errcode.Forbidden, "a bag's settings need an admin token, and %q is %s", g.Name, g.Role)
-	case (r.Op.Writes() || r.Op == wire.OpPing || r.Op == wire.OpLinkStage || r.Op == wire.OpAnnounce) && !g.mayWrite():
+	case (r.Op.Writes() || r.Op == wire.OpPing || r.Op == wire.OpLinkStage || r.Op == wire.OpAnnounce || r.Op == wire.OpAskTurn) && !g.mayWrite():
 		return g.errReadOnly()
 	case r.IsInquiry(): // It concerns only the client's own request.
 		return nil

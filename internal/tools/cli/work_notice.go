@@ -51,13 +51,13 @@ func (n *noticeFlags) follow(c *worker.Config) (draining context.Context, drain 
 		return draining, drain
 	}
 	graceOver, out := make(chan struct{}), c.Log
-	var hasDeadline atomic.Bool
-	c.Loop.GraceOver, c.Loop.HasDeadline = graceOver, hasDeadline.Load
+	var graceEnd atomic.Pointer[time.Time]
+	c.Loop.GraceOver, c.Loop.GraceEnd = graceOver, graceEnd.Load
 	log := func(text string) { _, _ = fmt.Fprintln(out, "shardline:", text) }
 	go func() { // A worker that is already draining still needs the cloud's deadline.
 		notice := n.watcher.Await(context.Background(), log)
 		grace := notice.Grace(n.grace)
-		hasDeadline.Store(true)
+		graceEnd.Store(new(time.Now().Add(grace)))
 		log(fmt.Sprintf("the cloud has given notice, so running jobs are handed back within %v", grace.Round(time.Second)))
 		drain()
 		time.AfterFunc(grace, func() { close(graceOver) })

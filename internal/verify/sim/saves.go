@@ -237,6 +237,9 @@ func (r *savingRun) put(t *world.Task, pieces [][]byte, asState bool) *wire.Valu
 	ask := func(op wire.Op, v wire.Value, body []byte) *wire.Reply {
 		return r.c.do(t, wire.Request{Op: op, Space: r.space, ForClaim: &r.claim, AsState: asState, Value: &v, Body: body})
 	}
+	if asState && r.s.Chance(0.5) { // Older libraries do not ask, and a client may also go on without its turn.
+		r.c.do(t, wire.Request{Op: wire.OpAskTurn, Space: r.space, ForClaim: &r.claim, Value: &wire.Value{Size: uint64(r.s.Rand.IntN(3 * limits.PieceBytes))}})
+	}
 	begun := ask(wire.OpBeginPut, wire.Value{}, pieces[0])
 	if begun.Code != "" {
 		return nil

@@ -16,7 +16,26 @@ type valueRequest struct {
 	kernel.Request
 	shard   uint32
 	command command.Command
+	queue   *queue
+	// turn is set while this is a piece of a state that the queue counts as on its way.
+	turn *turn
 }
+
+// Room has the queue of the large states that this gateway's clients save.
+type Room struct{ queue queue }
+
+// New returns the room of a gateway.
+func New(g *kernel.Gateway) *Room {
+	const crowdedShare = 5 // A node holds large frames back from a quarter of its backlog's limit.
+	isCrowded := func() bool { return g.Backlog() > g.BacklogLimit()/crowdedShare }
+	return &Room{queue{now: g.Env.Now, memory: g.Memory, isCrowded: isCrowded, isStuck: g.Links.IsStuck}}
+}
+
+// Flush begins the states that there is room for.
+func (r *Room) Flush() { r.queue.admit() }
+
+// Tick runs the timers.
+func (r *Room) Tick() { r.queue.tick() }
 
 var (
 	errNamed       = errcode.New(errcode.Invalid, "a request on values cannot have a request ID")
@@ -24,14 +43,16 @@ var (
 )
 
 // OperationFor returns the operation of a request on large values, or for a job's saved state.
-func OperationFor(op wire.Op) kernel.Operation {
+func (r *Room) OperationFor(op wire.Op) kernel.Operation {
 	switch op {
+	case wire.OpAskTurn:
+		return &turnRequest{queue: &r.queue}
 	case wire.OpGetState:
 		return new(stateRead)
 	case wire.OpValues:
 		return new(listing)
 	default:
-		return new(valueRequest)
+		return &valueRequest{queue: &r.queue}
 	}
 }
 
@@ -104,9 +125,12 @@ func (o *valueRequest) Start() {
 		o.send()
 	case o.HasNoRoomFor(o.shard):
 		o.StandBy(o.shard, &command.Standby{})
+	case o.AsState && o.Op == wire.OpBeginPut && o.awaitTurn():
 	default:
 		*request = o.Identity()
-		request.Space = o.storedIn()
+		if request.Space = o.storedIn(); o.AsState {
+			o.countPiece()
+		}
 		o.send()
 	}
 }
@@ -120,7 +144,7 @@ func (o *valueRequest) OnCancel() {
 func (o *valueRequest) send() { o.Call(o.shard, o.command, o.answered) }
 
 func (o *valueRequest) answered(a *command.Answer) {
-	switch {
+	switch o.countAnswer(a.Outcome.Status == command.Done); {
 	case a.Outcome.Code == string(errcode.DiskFull) && o.Op == wire.OpPutPiece && o.isForResults():
 		refusal := a.Outcome
 		waits := &command.PutWaits{Space: o.Space, Serial: o.Value.Serial, Piece: o.Value.Piece}

@@ -1,6 +1,8 @@
 package command
 
 import (
+	"slices"
+
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -22,9 +24,27 @@ type ValueID struct {
 // IDOf returns a value's ID.
 func IDOf(v *wire.Value) ValueID { return ValueID{v.Shard, v.Serial} }
 
+// ScatteredSerial is a bit of every serial from version 7 on. The pieces of an earlier value lie on the shards right
+// behind its home, so all the states of one bag are on the same few, and their nodes have unequal shares.
+const ScatteredSerial = 1 << 62
+
 // ShardOf returns the shard that has one of the value's pieces. The mapping is part of the stored format.
 func (id ValueID) ShardOf(piece, shards uint32) uint32 {
-	return (id.Home + piece%limits.ValueShards) % shards
+	const others, goldenRatio = limits.ValueShards - 1, 0x9e3779b97f4a7c15
+	place := piece % limits.ValueShards
+	if place > 0 && id.Serial&ScatteredSerial != 0 {
+		place = 1 + (place+uint32(id.Serial*goldenRatio>>32%others))%others
+	}
+	return (id.Home + place) % shards
+}
+
+// ShardsOf lists, in order, the shards that have the value's first pieces.
+func (id ValueID) ShardsOf(pieces, shards uint32) (list []uint32) {
+	for piece := range pieces {
+		list = append(list, id.ShardOf(piece, shards))
+	}
+	slices.Sort(list)
+	return slices.Compact(list)
 }
 
 // BeginPut opens a put on its home, and stores the first piece. The outcome's Count is the value's serial.

@@ -117,7 +117,11 @@ func (m *Machine) ownPuts(claim *uint64) int {
 
 func (m *Machine) nextSerial() {
 	ps := &m.puts
-	ps.lastSerial = max(ps.lastSerial+1, m.Stamp*serialsPerMilli)
+	least := m.Stamp * serialsPerMilli
+	if m.Version() >= wire.Version7 {
+		least |= command.ScatteredSerial
+	}
+	ps.lastSerial = max(ps.lastSerial+1, least)
 	m.store.Put(base.NoSpace, lastSerialKey, binary.AppendUvarint(nil, ps.lastSerial))
 }
 

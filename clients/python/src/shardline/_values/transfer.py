@@ -27,6 +27,7 @@ _PIECES_IN_FLIGHT = 8
 # A piece comes as a tuple of one field.
 _PIECE_HEAD_BYTES = 6
 _TOUCH_SECONDS = 5.0
+_VERSION_WITH_TURNS = 7
 # In a buffer's format, these are the names of fields, and the codes of objects and other pointers.
 _FIELD_NAME, _POINTER = re.compile(":[^:]*:"), re.compile("[OPXz&]|Z(?![efdg])")
 
@@ -56,9 +57,10 @@ class Transfer(Calls):
         """Store a job's large state, and return the `value` for its save."""
         owner = {"for_claim": claim, "as_state": True}
         while True:
-            _check_size(state.seek(0, os.SEEK_END))
+            _check_size(size := state.seek(0, os.SEEK_END))
             state.seek(0)
             try:
+                self._await_turn(space, claim, size)
                 value: Message = self._put_once(space, _read_pieces(state), owner).request(0)[
                     "value"
                 ]
@@ -67,6 +69,13 @@ class Transfer(Calls):
                 continue
             finally:
                 self.abandon()
+
+    def _await_turn(self, space: int, claim: ClaimID, size: int) -> None:
+        """In a wave of saves, a node lets only some states be put at a time."""
+        ask = {"op": wire.ASK_TURN, "space": space, "for_claim": claim, "value": {"size": size}}
+        while self._client.link().cluster_version >= _VERSION_WITH_TURNS:
+            if self.call(dict(ask)).get("changed"):
+                return
 
     def get_state(self, space: int, claim: ClaimID, saved: Message, write: cache.Write) -> None:
         """Fetch the state that a claim's note describes."""

@@ -2,7 +2,6 @@ package values
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -68,12 +67,9 @@ func (l *Leader) forgetRoomWaits() {
 }
 
 func (l *Leader) serveListStuck(c *kernel.Call, asked *command.ListStuck) {
-	// among[n] is how many of a value's first n places are on those shards.
-	var among [limits.ValueShards + 1]uint64
-	for place := range uint32(limits.ValueShards) {
-		if among[place+1] = among[place]; slices.Contains(asked.Shards, command.ValueID{Home: l.Shard}.ShardOf(place, asked.Of)) {
-			among[place+1]++
-		}
+	isAsked := map[uint32]bool{}
+	for _, shard := range asked.Shards {
+		isAsked[shard] = true
 	}
 	var jobs command.StuckJobs
 	for _, claim := range l.Machine.ClaimsWithValues() {
@@ -83,8 +79,13 @@ func (l *Leader) serveListStuck(c *kernel.Call, asked *command.ListStuck) {
 			if w := l.roomWaits[job.Claim]; w != nil {
 				size = max(size, w.reached[v.Serial])
 			}
-			places := min(wire.Pieces(size), limits.ValueShards)
-			job.Bytes += size * among[places] / places
+			places, among := min(wire.Pieces(size), limits.ValueShards), uint64(0)
+			for place := range uint32(places) {
+				if isAsked[command.IDOf(v).ShardOf(place, asked.Of)] {
+					among++
+				}
+			}
+			job.Bytes += size * among / places
 		}
 		if job.Bytes > 0 && l.Now() >= l.noteRoomWait(claim).stuckAt {
 			jobs = append(jobs, job)

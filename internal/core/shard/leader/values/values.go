@@ -90,10 +90,10 @@ func (l *Leader) findIdlePuts() {
 }
 
 func (l *Leader) startDropping(drop *command.DropPieces, spread uint32) {
-	serial, shards := drop.ID.Serial, l.Links.View().Shards
-	pending := min(spread, shards)
-	for place := range pending {
-		l.dropping[serial] = append(l.dropping[serial], l.Links.Call(drop.ID.ShardOf(place, shards), drop, func(*command.Answer) {
+	serial, shards := drop.ID.Serial, drop.ID.ShardsOf(spread, l.Links.View().Shards)
+	pending := len(shards)
+	for _, shard := range shards {
+		l.dropping[serial] = append(l.dropping[serial], l.Links.Call(shard, drop, func(*command.Answer) {
 			if pending--; pending == 0 {
 				l.ends.Dropped = append(l.ends.Dropped, serial)
 			}

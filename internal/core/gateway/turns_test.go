@@ -1,0 +1,136 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// The rig's gateway begins with room for this many states of eight pieces.
+const firstStates, stateBytes = 16, 8 * limits.PieceBytes
+
+var fullPiece = make([]byte, limits.PieceBytes)
+
+func (w *worker) askTurn(size uint64) {
+	w.send(wire.Request{Op: wire.OpAskTurn, ForClaim: &wire.ClaimID{Secret: w.client.ID()}, Value: &wire.Value{Size: size}})
+}
+
+func (w *worker) sendForState(op wire.Op, value *wire.Value, body []byte) {
+	w.send(wire.Request{Op: op, ForClaim: &wire.ClaimID{Secret: w.client.ID()}, AsState: true, Value: value, Body: body})
+}
+
+// storePiece has a piece of the worker's state confirmed.
+func (w *worker) storePiece(piece uint32) {
+	if piece == 0 {
+		w.sendForState(wire.OpBeginPut, nil, fullPiece)
+	} else {
+		w.sendForState(wire.OpPutPiece, &wire.Value{Serial: 1, Piece: piece}, fullPiece)
+	}
+	_, call := expectCall[command.Command](w.rig)
+	call.answer(status(command.Done))
+	require.Empty(w.rig.t, w.expectReply().Code)
+}
+
+func (w *worker) seal() {
+	w.sendForState(wire.OpSealPut, &wire.Value{Serial: 1, Hash: make([]byte, 32)}, nil)
+	expectCall[*command.SealPut](w.rig)
+}
+
+// takeAllTurns has states of this size take all turns.
+func (r *rig) takeAllTurns(size uint64) (begun []*worker) {
+	for id := range uint64(firstStates) {
+		w := r.connect(100 + id)
+		w.askTurn(size)
+		require.True(r.t, w.expectReply().Changed)
+		begun = append(begun, w)
+	}
+	return begun
+}
+
+func TestStatesBeginInOrderAsOthersEnd(t *testing.T) {
+	r := newRig(t, wire.Version7)
+	begun, first, leaving, second := r.takeAllTurns(stateBytes), r.connect(1), r.connect(2), r.connect(3)
+	for _, w := range []*worker{first, leaving, second} {
+		w.askTurn(stateBytes)
+		w.expectNoReply()
+	}
+	leaving.client.Close()
+	begun[0].seal()
+	require.True(t, first.expectReply().Changed)
+	second.expectNoReply()
+	begun[1].seal()
+	require.True(t, second.expectReply().Changed)
+}
+
+func TestAStateThatWaitsHearsHowLongItWillTakeAndKeepsItsPlace(t *testing.T) {
+	r := newRig(t, wire.Version7)
+	begun, first, second := r.takeAllTurns(1<<30), r.connect(1), r.connect(2)
+	first.askTurn(1 << 30)
+	second.askTurn(1 << 30)
+	r.pass(500 * time.Millisecond)
+	for _, w := range begun {
+		w.sendForState(wire.OpBeginPut, nil, fullPiece)
+	}
+	_, call := expectCall[*command.BeginPut](r)
+	call.answer(status(command.Done))
+	begun[0].expectReply()
+	begun[0].sendForState(wire.OpPutPiece, &wire.Value{Serial: 1, Piece: 1}, fullPiece)
+	r.pass(600 * time.Millisecond)
+	r.calls = nil
+	// The window has grown by a little, which is enough for one more state.
+	require.True(t, first.expectReply().Changed)
+	reply := second.expectReply()
+	require.False(t, reply.Changed)
+	require.Greater(t, reply.Count, uint64(time.Minute.Milliseconds()), "one piece was stored in a second")
+
+	third := r.connect(3)
+	third.askTurn(1 << 30)
+	second.askTurn(1 << 30)
+	begun[1].client.Close()
+	require.True(t, second.expectReply().Changed)
+	third.expectNoReply()
+}
+
+func TestSilentAndHugeStatesHoldUpNoOthers(t *testing.T) {
+	r := newRig(t, wire.Version7)
+	begun, huge, small := r.takeAllTurns(1<<30), r.connect(1), r.connect(2)
+	huge.askTurn(1 << 30)
+	small.askTurn(stateBytes)
+	require.True(t, small.expectReply().Changed)
+	huge.expectNoReply()
+	r.pass(500 * time.Millisecond)
+	huge.cancel()
+	huge.expectReply()
+	huge.askTurn(1 << 30)
+	r.pass(700 * time.Millisecond)
+	require.True(t, huge.expectReply().Changed)
+	// A slow link has not cost a state its turn.
+	r.takeAllTurns(1 << 30)
+	begun[0].storePiece(0)
+}
+
+func TestAFirstPieceThatComesBeforeItsTurnWaitsAndReachesNoShard(t *testing.T) {
+	r := newRig(t, wire.Version6)
+	begun, library, simple := r.takeAllTurns(stateBytes), &worker{rig: r}, r.connect(2)
+	library.client, _ = r.gateway.Connect(library, &wire.Hello{Version: wire.Version, Client: 1, Resends: true})
+	library.sendForState(wire.OpBeginPut, nil, fullPiece)
+	simple.sendForState(wire.OpBeginPut, nil, fullPiece)
+	r.expectNoCall()
+	require.Zero(t, r.gateway.Backlog())
+
+	begun[0].seal()
+	require.True(t, library.expectReply().Again)
+	library.repeat(func(*wire.Request) {})
+	put, _ := expectCall[*command.BeginPut](r)
+	require.EqualValues(t, 1, *put.Claim)
+
+	begun[1].seal()
+	put, _ = expectCall[*command.BeginPut](r)
+	require.EqualValues(t, 2, *put.Claim)
+	require.Len(t, put.Data, limits.PieceBytes)
+}

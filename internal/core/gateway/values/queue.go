@@ -1,0 +1,321 @@
+package values
+
+import (
+	"container/list"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/limits"
+)
+
+// A state is of no use until its last piece is stored, and in a wave of preemptions thousands are offered at once. So they
+// take turns: a gateway has only a window of them under way, and the others wait in order, without their bytes.
+// The window grows while the shards keep up. A turn only paces a put and decides nothing, so a put may go on at any other node.
+// models/turns.pml checks this, and journal/speed/waves-of-saves.md has the reasons.
+
+const (
+	// A state counts for the pieces that its client may have on their way, within these bounds.
+	leastWeight, mostWeight = 64 << 10, 8 * limits.PieceBytes
+	// The window begins at 1/firstShare of the core's memory, and grows to at most 1/mostShare.
+	firstShare, mostShare = 32, 4
+	// targetQueueing is how much longer than the quickest a piece may take, on average. The shards then never lack pieces.
+	targetQueueing = 100 * time.Millisecond
+	// While the shards are busy, the window grows by 1/growthShare of what they store. That bounds the share of unfinished states.
+	growthShare = 8
+	// A state may pass the queue if all that are under way are more than passingRatio times as large.
+	passingRatio = 8
+	// A state counts for nothing once its client, or a shard, has held it up for idleAfter.
+	idleAfter = time.Second
+	// An ask is answered within askFor. The state keeps its place for placeLasts, so that its client can ask again.
+	askFor, placeLasts = time.Second, 5 * time.Second
+	// reviewEvery is how often the timers run.
+	reviewEvery = 100 * time.Millisecond
+)
+
+// leastWindow lets one state be sealed while the next is sent.
+var leastWindow, mostFirstWindow = threshold.Of(2*mostWeight, 1), threshold.Of(32<<20, 1)
+
+// stateKey names the one state that a client is saving under a claim.
+type stateKey struct {
+	client, claim uint64
+	shard         uint32
+}
+
+// waiter is a request that waits for its state's turn.
+type waiter interface {
+	// proceed says that the turn has come.
+	proceed()
+	// report says how long the state will take to be stored, which is 0 if nothing is getting through. It may end the request.
+	report(expected time.Duration)
+}
+
+// turn is a state that waits, or is under way.
+type turn struct {
+	key stateKey
+	// size is 0 if the client has not named it, and stored is how much the shards have confirmed.
+	size, stored int
+	// place is nil once the state is under way. waiters are its client's requests, of which there is seldom more than one.
+	place   *list.Element
+	waiters []waiter
+	// heardAt is when it was last asked for or told, or a piece came or was answered.
+	heardAt time.Duration
+	// shards has one item for each piece that is on its way.
+	shards []uint32
+	// weight is what it counts for now.
+	weight  int
+	hasLeft bool
+}
+
+// likelySize is the size, or a guess that grows with the state.
+func (t *turn) likelySize() int {
+	if t.size > t.stored {
+		return t.size
+	}
+	return max(2*t.stored, t.stored+mostWeight)
+}
+
+// queue has the turns of one gateway.
+type queue struct {
+	now    func() time.Duration
+	memory int
+	// isCrowded reports whether the node is about to hold large requests back unread.
+	isCrowded func() bool
+	isStuck   func(shard uint32) bool
+
+	turns    map[stateKey]*turn
+	waiting  list.List
+	underWay []*turn
+	// mayAdmit is set if anything has changed since the last admit.
+	mayAdmit bool
+	// leastWaiting is at most the size of any state that waits.
+	leastWaiting int
+	// used is the weight of those under way, and sentBytes the size of the pieces that are on their way to shards.
+	window, used, sentBytes int
+	// delay is the recent mean of the pieces, and leastDelay the least since the gateway last had no state.
+	delay, leastDelay time.Duration
+	// rate is the bytes that are stored in a second while states wait, and storedBytes those since the last review.
+	rate                 float64
+	storedBytes, reviews int
+	// storedAt is when a shard last confirmed a piece.
+	storedAt, reviewedAt time.Duration
+}
+
+// join returns a state's turn, which waits at the end of the queue if it is new.
+func (q *queue) join(key stateKey, size int) *turn {
+	t := q.turns[key]
+	if t != nil {
+		return t
+	}
+	if len(q.turns) == 0 {
+		q.turns, q.window = map[stateKey]*turn{}, max(min(q.memory/firstShare, mostFirstWindow), leastWindow)
+		q.delay, q.leastDelay, q.leastWaiting = 0, math.MaxInt64, math.MaxInt
+		q.reviews, q.storedBytes = 0, 0
+	}
+	t = &turn{key: key, size: size}
+	t.place, q.turns[key] = q.waiting.PushBack(t), t
+	return t
+}
+
+// await has w told of a turn. Unless that has come, admit does so at the end of the gateway's turn, or later.
+func (q *queue) await(t *turn, w waiter) {
+	if t.place == nil {
+		w.proceed()
+		return
+	}
+	t.waiters, t.heardAt, q.leastWaiting = append(t.waiters, w), q.now(), min(q.leastWaiting, t.likelySize())
+	q.mayAdmit = true
+}
+
+// beginAtOnce reports whether a state is under way. It begins one that is alone in the queue, if there is room.
+func (q *queue) beginAtOnce(t *turn) bool {
+	if t.place != nil && q.waiting.Len() == 1 && q.used < q.window {
+		q.begin(t)
+	}
+	return t.place == nil
+}
+
+// leave takes a request out of the queue. The state loses its place with its last one, unless keepsPlace is set.
+func (q *queue) leave(t *turn, w waiter, keepsPlace bool) {
+	if i := slices.Index(t.waiters, w); i >= 0 {
+		if t.waiters = slices.Delete(t.waiters, i, i+1); len(t.waiters) == 0 && !keepsPlace {
+			q.forget(t)
+		}
+	}
+}
+
+// admit begins the oldest states that there is room for. It passes over those whose clients are not asking just now.
+func (q *queue) admit() {
+	if !q.mayAdmit {
+		return
+	}
+	defer func() { q.mayAdmit = false }()
+	for e := q.waiting.Front(); e != nil && q.used < q.window; {
+		t := e.Value.(*turn)
+		if e = e.Next(); len(t.waiters) > 0 {
+			q.begin(t)
+		}
+	}
+	if q.waiting.Len() > 0 && q.used >= q.window {
+		q.admitSmall()
+	}
+}
+
+// admitSmall keeps a few huge states from holding up all others for minutes.
+func (q *queue) admitSmall() {
+	least := math.MaxInt
+	for _, t := range q.underWay {
+		if t.weight > 0 {
+			least = min(least, t.likelySize())
+		}
+		if least/passingRatio <= q.leastWaiting {
+			return
+		}
+	}
+	q.leastWaiting = math.MaxInt
+	for e := q.waiting.Front(); e != nil; {
+		t := e.Value.(*turn)
+		switch e = e.Next(); {
+		case len(t.waiters) == 0:
+		case t.likelySize() < least/passingRatio:
+			least = t.likelySize()
+			q.begin(t)
+		default:
+			q.leastWaiting = min(q.leastWaiting, t.likelySize())
+		}
+	}
+}
+
+func (q *queue) begin(t *turn) {
+	waiters := t.waiters
+	q.waiting.Remove(t.place)
+	t.place, t.waiters, q.underWay = nil, nil, append(q.underWay, t)
+	q.hear(t)
+	for _, w := range waiters {
+		w.proceed()
+	}
+}
+
+// hear notes that a state under way is getting on.
+func (q *queue) hear(t *turn) {
+	if t.heardAt = q.now(); !t.hasLeft {
+		q.weigh(t, min(max(t.likelySize()-t.stored, leastWeight), mostWeight))
+	}
+}
+
+func (q *queue) weigh(t *turn, weight int) {
+	q.used, t.weight, q.mayAdmit = q.used+weight-t.weight, weight, true
+}
+
+// turnUnderWay returns nil if the state waits, or has had no turn here.
+func (q *queue) turnUnderWay(key stateKey) *turn {
+	if t := q.turns[key]; t != nil && t.place == nil {
+		return t
+	}
+	return nil
+}
+
+// forget ends a turn, whether it waits or is under way.
+func (q *queue) forget(t *turn) {
+	if t.hasLeft {
+		return
+	}
+	delete(q.turns, t.key)
+	if q.weigh(t, 0); t.place != nil {
+		q.waiting.Remove(t.place)
+	} else {
+		i := slices.Index(q.underWay, t)
+		q.underWay = slices.Delete(q.underWay, i, i+1)
+	}
+	t.hasLeft = true
+}
+
+// sent counts a piece that leaves for a shard.
+func (q *queue) sent(t *turn, shard uint32, bytes int) {
+	t.shards, q.sentBytes = append(t.shards, shard), q.sentBytes+bytes
+	q.hear(t)
+}
+
+// unsend takes that back, once the piece is answered or given up.
+func (q *queue) unsend(t *turn, shard uint32, bytes int) {
+	i := slices.Index(t.shards, shard)
+	t.shards, q.sentBytes = slices.Delete(t.shards, i, i+1), q.sentBytes-bytes
+}
+
+// stored notes that a shard has confirmed a piece after so long.
+func (q *queue) stored(t *turn, bytes int, took time.Duration) {
+	q.storedBytes, q.storedAt = q.storedBytes+bytes, q.now()
+	q.resize(bytes, took)
+	if t.stored += bytes; t.stored == t.size {
+		q.forget(t)
+	}
+	q.hear(t)
+}
+
+func (q *queue) resize(bytes int, took time.Duration) {
+	const memory = 16
+	q.delay, q.leastDelay = q.delay+(took-q.delay)/memory, min(q.leastDelay, took)
+	switch {
+	case q.delay-q.leastDelay > targetQueueing || q.isCrowded():
+		q.window -= bytes / 2
+	case q.waiting.Len() == 0:
+	case q.sentBytes < q.used/growthShare: // The states mostly wait for their clients, which are slow or far away.
+		q.window += bytes / 2
+	default:
+		q.window += bytes / growthShare
+	}
+	q.window = max(min(q.window, q.memory/mostShare), leastWindow)
+}
+
+// tick runs the timers.
+func (q *queue) tick() {
+	now := q.now()
+	if len(q.turns) == 0 || now-q.reviewedAt < reviewEvery {
+		return
+	}
+	for _, t := range slices.Clone(q.underWay) {
+		switch silence := now - t.heardAt; {
+		case silence >= limits.PutIdle && len(t.shards) == 0:
+			q.forget(t)
+		case silence >= idleAfter && (len(t.shards) == 0 || slices.ContainsFunc(t.shards, q.isStuck)):
+			q.weigh(t, 0)
+		}
+	}
+	q.measureRate(now)
+	q.tellWaiters(now)
+}
+
+// measureRate keeps the mean since states began to wait, or over about the last ten seconds.
+func (q *queue) measureRate(now time.Duration) {
+	const memory = 100
+	if q.reviews = min(q.reviews+1, memory); q.waiting.Len() == 0 {
+		q.reviews = 1
+	}
+	q.rate += (float64(q.storedBytes)/(now-q.reviewedAt).Seconds() - q.rate) / float64(q.reviews)
+	q.storedBytes, q.reviewedAt = 0, now
+}
+
+// tellWaiters counts only the states whose clients are asking, since the others may have given up.
+func (q *queue) tellWaiters(now time.Duration) {
+	ahead := 0
+	for e := q.waiting.Front(); e != nil; {
+		t := e.Value.(*turn)
+		if e = e.Next(); len(t.waiters) == 0 {
+			if now-t.heardAt >= placeLasts {
+				q.forget(t)
+			}
+			continue
+		}
+		if ahead += t.likelySize(); now-t.heardAt < askFor {
+			continue
+		}
+		var expected time.Duration
+		if t.heardAt = now; q.rate > 0 && now-q.storedAt < askFor {
+			expected = max(time.Duration(min(float64(ahead)/q.rate, time.Hour.Seconds())*float64(time.Second)), time.Millisecond)
+		}
+		for _, w := range slices.Clone(t.waiters) {
+			w.report(expected)
+		}
+	}
+}
