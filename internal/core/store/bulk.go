@@ -14,6 +14,9 @@ const bulkPrefix = "\xfe"
 // A checkpoint's bulk records are spread over all shards, so they get a table of their own from this share of the size at which blocks do.
 const bulkTableShare = 8
 
+// bulkBlockBytes is what one checksum covers in such a table.
+const bulkBlockBytes = 16 << 10
+
 func isBulk(key string) bool { return strings.HasPrefix(key, bulkPrefix) }
 
 // BulkKey is the key under which a bulk record is read.

@@ -43,7 +43,8 @@ func (sp *space) changedBulk(number uint64) (value []byte, changed bool) {
 			return nil, true
 		}
 	}
-	return nil, false
+	bs := sp.shard.batches[sp.id]
+	return nil, bs != nil && has(bs.freed, number)
 }
 
 func (sp *space) addBulk(r bulkRecord) {
@@ -61,20 +62,25 @@ func (sp *space) freeBulk(number uint64) {
 	sp.chargeRecords(freedBytes)
 }
 
-// captureBulk puts the sweep off while a space keeps replacing its bulk records. It would copy the survivors just before they go too.
-func (c *capture) captureBulk(sp *space) bulkChanges {
-	changes := sp.bulk
-	if sp.bulk, sp.savingBulk = (bulkChanges{}), changes; len(changes.freed) == 0 {
-		return changes
+func (sp *space) captureBulk() bulkChanges {
+	sp.bulk, sp.savingBulk = bulkChanges{}, sp.bulk
+	return sp.savingBulk
+}
+
+// sweepBulk puts the sweep off while a space keeps replacing its bulk records. It would copy the survivors just before they go too.
+func (s *Shard) sweepBulk(r *capturedRecords) {
+	if len(r.deleted) == 0 {
+		return
 	}
-	h := c.shard.home
-	freed := edit{key: h.bulkKey(nil, sp.id, slices.Min(changes.freed)), end: h.bulkKey(nil, sp.id, slices.Max(changes.freed)+1)}
-	if len(changes.added) > 0 {
-		c.thinned = append(c.thinned, freed)
-	} else {
-		c.gone = append(c.gone, freed)
+	delay := soon
+	if len(r.bulk.added) > 0 {
+		delay = onceIdle
 	}
-	return changes
+	s.engine.sweepLater([]edit{s.home.bulkRange(r.space.id, r.deleted[0], r.deleted[len(r.deleted)-1]+1)}, delay)
+}
+
+func (h home) bulkRange(space, first, end uint64) edit {
+	return edit{key: h.bulkKey(nil, space, first), end: h.bulkKey(nil, space, end)}
 }
 
 // unsaveBulk takes back the changes of a checkpoint that has failed.
@@ -90,33 +96,44 @@ func (sp *space) unsaveBulk(older bulkChanges) {
 	}
 }
 
-// appendEdits runs off the loop, and appends in the order of the keys. Neighbours that were freed share a range deletion.
-func (c *bulkChanges) appendEdits(edits []edit, h home, space uint64) []edit {
+// bulkKeys makes many keys of one space with few allocations.
+type bulkKeys struct {
+	home  home
+	space uint64
+	// wanted is about how many there will be.
+	wanted int
+	buffer []byte
+}
+
+func (k *bulkKeys) of(number uint64) []byte {
 	const keyBytes = homeBytes + spaceBytes + len(bulkPrefix) + 8
-	var keys []byte
-	key := func(number uint64) []byte {
-		if cap(keys)-len(keys) < keyBytes {
-			keys = make([]byte, 0, keyBytes*min(len(c.added)+2*len(c.freed), 256))
-		}
-		keys = h.bulkKey(keys, space, number)
-		return slices.Clip(keys[len(keys)-keyBytes:])
+	if cap(k.buffer)-len(k.buffer) < keyBytes {
+		k.buffer = make([]byte, 0, keyBytes*min(k.wanted, 256))
 	}
-	freed := slices.Clone(c.freed)
-	slices.Sort(freed)
-	for len(freed) > 0 {
-		n := 1
-		for n < len(freed) && freed[n] <= freed[n-1]+1 {
-			n++
-		}
-		deletion := edit{key: key(freed[0])}
+	k.buffer = k.home.bulkKey(k.buffer, k.space, number)
+	return slices.Clip(k.buffer[len(k.buffer)-keyBytes:])
+}
+
+// appendBulkDeletions takes distinct numbers in order. Neighbours share a range deletion.
+func appendBulkDeletions(edits []edit, h home, space uint64, numbers []uint64) []edit {
+	keys := bulkKeys{home: h, space: space, wanted: 2 * len(numbers)}
+	for len(numbers) > 0 {
+		n, deletion := runLength(numbers), edit{key: keys.of(numbers[0])}
 		if n > 1 {
-			deletion.end = key(freed[n-1] + 1)
+			deletion.end = keys.of(numbers[n-1] + 1)
 		}
-		edits, freed = append(edits, deletion), freed[n:]
+		edits, numbers = append(edits, deletion), numbers[n:]
 	}
-	for _, r := range c.added {
-		if r.value != nil {
-			edits = append(edits, edit{key: key(r.number), value: r.value})
+	return edits
+}
+
+// appendBulk runs off the loop, and appends in the order of the keys.
+func (r *capturedRecords) appendBulk(edits []edit) []edit {
+	keys := bulkKeys{home: r.space.shard.home, space: r.space.id, wanted: len(r.bulk.added)}
+	edits = appendBulkDeletions(edits, keys.home, keys.space, r.deleted)
+	for _, record := range r.bulk.added {
+		if record.value != nil {
+			edits = append(edits, edit{key: keys.of(record.number), value: record.value})
 		}
 	}
 	return edits
@@ -129,7 +146,7 @@ func appendBulkEdits(edits []edit, captures []*capture) []edit {
 	for _, c := range captures {
 		for i := range c.records {
 			if r := &c.records[i]; !r.bulk.isEmpty() {
-				all, count = append(all, r), count+len(r.bulk.added)+len(r.bulk.freed)
+				all, count = append(all, r), count+len(r.bulk.added)+len(r.deleted)
 			}
 		}
 	}
@@ -139,7 +156,7 @@ func appendBulkEdits(edits []edit, captures []*capture) []edit {
 	sortEdits(edits)
 	edits = slices.Grow(edits, count)
 	for _, r := range all {
-		edits = r.bulk.appendEdits(edits, r.space.shard.home, r.space.id)
+		edits = r.appendBulk(edits)
 	}
 	return edits
 }

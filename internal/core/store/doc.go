@@ -33,6 +33,7 @@
 //	                                         then its last block if that is small
 //	3 home space key                         a record
 //	4 home space bagID end                   a mask: 8-byte words, a bit for each removed slot of a block
+//	4 home 2^64-1 0 space                    a freed list: for each run of numbers, its first less the last run's end, and its length
 //	5 home space bagID fields end            a run of an index: runMark, size and BagKey, start, entries, entries a page,
 //	                                         then for each page: lowest key, highest less that, lowest offset, end of the highest
 //	6 home space bagID fields end page       a page of its entries; after the last, a hash's filter in 8-byte words
@@ -40,6 +41,8 @@
 //	                                         of a block, the 4-byte hash of each field but the first
 //	8 home space bagID end                   a block
 //	9 home space 254 number                  a bulk record
+//
+// A bulk record whose number is on its space's freed list does not exist (batches.go). Snapshots have neither.
 //
 // A key of kind 2 that is over 1 KiB may be stored as its first 1 KiB and a label (long_keys.go). Its
 // value then begins with a zero byte, the key's size and the key. Snapshots have only whole keys.

@@ -44,6 +44,7 @@ type Engine struct {
 	destroying map[uint32]int
 	sweeps     sweeps
 	purges     purges
+	reclaims   reclaims
 	room       room
 	reported   room // by the disk, which may know nothing of a quota
 	owed       owed
@@ -110,6 +111,7 @@ func open(e env.Env, o Options, t tuning) (*Engine, error) {
 		env: e, disk: d, tuning: t, cores: o.Cores, view: d.newView(),
 		shards: map[uint32]*Shard{}, destroying: map[uint32]int{}, sweeps: sweeps{ranges: map[string]sweepRange{}},
 		purges:     purges{elsewhere: true},
+		reclaims:   reclaims{dueAt: never},
 		fetches:    fetches{values: map[string][]byte{}},
 		sequential: sequentialBags{period: firstPeriod},
 	}, nil
@@ -129,6 +131,7 @@ func (e *Engine) Shard(group uint32) (*Shard, error) {
 			return nil, err
 		}
 		s.openIndexes()
+		s.openFreedLists()
 	} else {
 		s = newShard(e, e.newHome(group))
 		s.succeeds = found

@@ -46,9 +46,13 @@ func (b *mendedBulk) want() []byte {
 	return appendSized(appendVarints(nil, b.next, b.holeEnd), appendNumbers(nil, b.space))
 }
 
+// scanBulk passes over freed records. If their list is damaged, it can read none, so all come from the other replica.
 func (x *Exporter) scanBulk(v *view, space, from, end uint64, visit func(number uint64, value []byte) bool) error {
+	if err := x.freed.read(v, x.home, space); err != nil {
+		return err
+	}
 	return v.scan(x.home.bulkKey(nil, space, from), x.home.bulkKey(nil, space, end), func(key, value []byte) bool {
-		return visit(binary.BigEndian.Uint64(key[len(key)-8:]), value)
+		return has(x.freed.numbers, lastNumber(key)) || visit(lastNumber(key), value)
 	})
 }
 

@@ -18,6 +18,10 @@ func (r *rig) playSaves(seed uint64, steps int, frees bool) (*Shard, map[uint64]
 	s, err := r.engine.Shard(1)
 	require.NoError(r.tb, err)
 	const size = 6000
+	checkpoint := func() {
+		r.engine.Checkpoint([]*Shard{s}, [][]byte{nil}, func(err error) { require.NoError(r.tb, err) })
+		r.settle()
+	}
 	random, live, spaces, bytes := rand.New(rand.NewPCG(seed, 0)), map[uint64][]byte{}, map[uint64]uint64{}, map[uint64]uint64{}
 	for step := range steps {
 		space, value := 1+random.Uint64N(2), wire.PieceTuple(noise(step, size))
@@ -29,23 +33,32 @@ func (r *rig) playSaves(seed uint64, steps int, frees bool) (*Shard, map[uint64]
 			bytes[spaces[freed]] -= size
 			delete(live, freed)
 		}
+		if s.listsFreed && step%250 == 0 {
+			checkpoint()
+		}
 	}
 	for space, size := range bytes {
 		s.Put(0, string(appendNumbers([]byte(BulkBytesPrefix), space)), binary.AppendUvarint(nil, size))
 	}
-	r.engine.Checkpoint([]*Shard{s}, [][]byte{nil}, func(err error) { require.NoError(r.tb, err) })
-	r.settle()
+	checkpoint()
 	return s, live
 }
 
 func TestMendedBulkRecordsAreExactOrRefused(t *testing.T) {
+	t.Run("deleted", func(t *testing.T) { mendBulkRecords(t, func(*Shard) {}) })
+	t.Run("listed", func(t *testing.T) { mendBulkRecords(t, (*Shard).LetFreedRecordsStay) })
+}
+
+func mendBulkRecords(t *testing.T, prepare func(*Shard)) {
 	filled, refused := 0, 0
 	for seed := range uint64(10) {
 		fs, sizes, frees := vfs.NewMem(), newTuning(64<<20), seed >= 5
-		damaged := newRig(t, fs, "damaged", sizes)
+		damaged, supplier := newRig(t, fs, "damaged", sizes), newRig(t, fs, "other", sizes)
+		prepare(damaged.shard)
+		prepare(supplier.shard)
 		_, want := damaged.playSaves(seed, 1000, frees)
 		damaged.spoil(fs, "damaged", rand.New(rand.NewPCG(seed, 1)))
-		other, _ := newRig(t, fs, "other", sizes).playSaves(seed, []int{1000, 999, 1003, 300, 3000}[seed%5], frees)
+		other, _ := supplier.playSaves(seed, []int{1000, 999, 1003, 300, 3000}[seed%5], frees)
 		mended, hadHoles, err := newRig(t, fs, "new", sizes).mend("damaged", other, func() int { return 50_000 })
 		if err != nil {
 			require.NotZero(t, seed%5, "a checkpoint of the same moment is refused: %v", err)

@@ -24,15 +24,35 @@ func TestAgainstModel(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t, uint64(seed))
-			defer func() { require.NoError(t, w.engine.Close()) }()
-			for range 6000 {
-				w.step()
-				require.NoError(t, w.engine.Err())
-			}
-			w.checkAtRest()
+			newWorld(t, uint64(seed)).run()
 		})
 	}
+}
+
+// TestAgainstModelWithFreedLists has more changes of bulk records, and lets their timers ring.
+func TestAgainstModelWithFreedLists(t *testing.T) {
+	for seed := range *seeds / 2 {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, uint64(seed))
+			w.listsFreed, w.tuning.batchedRecords = true, pick(w, 30, 1<<20)
+			w.crash()
+			w.run()
+		})
+	}
+}
+
+func (w *world) run() {
+	defer func() { require.NoError(w.t, w.engine.Close()) }()
+	for range 6000 {
+		if w.step(); w.listsFreed && w.IntN(20) == 0 {
+			w.useBulk(w.IntN(groups), pick(w, w.spaces[:]...))
+			w.engine.ticks += upkeepTicks * pick(w, 0, 0, 1, 5)
+			w.engine.freeRoom()
+		}
+		require.NoError(w.t, w.engine.Err())
+	}
+	w.checkAtRest()
 }
 
 const groups = 2
@@ -56,6 +76,7 @@ type world struct {
 	replacing     [groups]bool
 	spaces        [2]uint64
 	growth        int // percent of changes that are appends
+	listsFreed    bool
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
@@ -113,6 +134,9 @@ func (w *world) open() {
 
 func (w *world) adopt(g int, s *Shard) {
 	w.shards[g], w.models[g] = s, w.saved[string(s.Header())].clone()
+	if w.listsFreed {
+		s.LetFreedRecordsStay()
+	}
 	if w.IntN(2) == 0 { // sometimes the caches stay cold
 		w.checkAll(g)
 	}
@@ -273,6 +297,10 @@ func (w *world) checkAtRest() {
 	}
 	w.engine.tuning.cacheBytes = 0
 	w.engine.Checkpoint(w.shards[:], make([][]byte, groups), func(err error) { require.NoError(w.t, err) })
+	if w.listsFreed {
+		w.env.settle()
+		w.engine.ticks += onceIdle
+	}
 	w.env.now += 2 * time.Hour
 	for range 2 * upkeepTicks {
 		w.env.settle()

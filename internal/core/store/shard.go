@@ -24,6 +24,10 @@ type Shard struct {
 	dirty   []*bag
 	dropped []uint64 // spaces dropped since the last capture
 
+	// batches are by space, and listsFreed allows new ones.
+	batches    map[uint64]*batches
+	listsFreed bool
+
 	bases     [2]*Base
 	basesMade uint64
 
@@ -41,7 +45,7 @@ type BagInfo struct {
 }
 
 func newShard(e *Engine, h home) *Shard {
-	return &Shard{engine: e, home: h, spaces: map[uint64]*space{}, bags: map[BagKey]*bag{}}
+	return &Shard{engine: e, home: h, spaces: map[uint64]*space{}, bags: map[BagKey]*bag{}, batches: map[uint64]*batches{}}
 }
 
 // encode returns the shard's stored value, with this header.

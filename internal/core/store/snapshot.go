@@ -36,6 +36,7 @@ type Exporter struct {
 	firstNewBulk uint64
 	// tellsLeftOut is set for a backup's layer.
 	tellsLeftOut bool
+	freed        freedFilter
 }
 
 // Export starts a snapshot of the last checkpoint that has ended. The exporter
@@ -94,6 +95,13 @@ func (x *Exporter) Next(maxBytes int) (chunk []byte, last bool, err error) {
 		err := x.view.scan(lower, prefixEnd(prefix), func(key, value []byte) bool {
 			const framing = 1 + 2*binary.MaxVarintLen32 + 1 + checksumBytes
 			key = key[homeBytes:]
+			isHidden := isFreedList(k, key)
+			if k == kindBulk {
+				isHidden, failure = x.freed.hides(x.view, x.home, key)
+			}
+			if isHidden || failure != nil {
+				return failure == nil
+			}
 			old, isOld := x.oldBagOf(k, key, value)
 			switch size := len(chunk) + len(key) + len(value) + framing; {
 			case !empty && size+counted() > min(maxBytes, MostChunkBytes):

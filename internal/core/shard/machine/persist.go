@@ -49,6 +49,9 @@ type ledger struct {
 // Save puts all that is only in memory into the store. Every shard is saved in the same turn, so it only takes copies,
 // which the checkpoint sorts and encodes off the loop.
 func (m *Machine) Save() {
+	if m.Version() >= wire.Version7 {
+		m.store.LetFreedRecordsStay()
+	}
 	m.saveChanges()
 	m.Views.Save()
 	m.copies.Save()
