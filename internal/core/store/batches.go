@@ -14,7 +14,7 @@ import (
 // Batches are known in memory only, and decide when a record is deleted, but never whether it is. They describe what
 // is durable, so they change only on the loop as a write ends. The running write may read them.
 
-// batch has the numbers of its records as offsets from first.
+// batch has every record in a range of numbers, as offsets from first.
 type batch struct {
 	first   uint64
 	offsets []uint32
@@ -96,7 +96,9 @@ func (p *batchPlan) add(edits []edit, c *capture) []edit {
 	for i := range c.records {
 		r := &c.records[i]
 		id := r.space.id
-		r.deleted = slices.Compact(slices.Sorted(slices.Values(r.bulk.freed)))
+		r.deleted = slices.Clone(r.bulk.freed)
+		slices.Sort(r.deleted)
+		r.deleted = slices.Compact(r.deleted)
 		if r.bulk.isEmpty() || !c.listsFreed && s.batches[id] == nil {
 			continue
 		}
@@ -136,21 +138,21 @@ func (p *batchPlan) change(bs *batches, r *capturedRecords, mayAdd bool) {
 			continue
 		}
 		if b.offsets == nil {
-			b.first = record.number
+			b.first, b.offsets = record.number, make([]uint32, 0, len(r.bulk.added))
 		} else if record.number-b.first > math.MaxUint32 {
 			return
 		}
 		b.offsets = append(b.offsets, uint32(record.number-b.first))
 	}
-	// A batch has every record of its range.
 	if len(b.offsets) > 0 {
+		b.offsets = slices.Clone(b.offsets) // Many may have been freed already.
 		bs.all, p.room, p.dueAt = append(slices.Clip(bs.all), b), p.room-len(b.offsets), min(p.dueAt, p.tick+longestBatch)
 	}
 }
 
 // split tells the sorted numbers that are in a batch from the others.
 func (bs *batches) split(numbers []uint64) (batched, others []uint64) {
-	all := bs.all
+	all, batched := bs.all, make([]uint64, 0, len(numbers))
 	for _, number := range numbers {
 		for len(all) > 0 && all[0].end() <= number {
 			all = all[1:]

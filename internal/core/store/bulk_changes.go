@@ -47,8 +47,16 @@ func (sp *space) changedBulk(number uint64) (value []byte, changed bool) {
 	return nil, bs != nil && has(bs.freed, number)
 }
 
+// appendDoubling copies a long list twice in all, where append would do so five times.
+func appendDoubling[T any](list []T, item T) []T {
+	if len(list) == cap(list) {
+		list = slices.Grow(list, len(list))
+	}
+	return append(list, item)
+}
+
 func (sp *space) addBulk(r bulkRecord) {
-	sp.bulk.added = append(sp.bulk.added, r)
+	sp.bulk.added = appendDoubling(sp.bulk.added, r)
 	sp.chargeRecords(addedBytes + cap(r.value))
 }
 
@@ -58,7 +66,7 @@ func (sp *space) freeBulk(number uint64) {
 		r.value = nil
 		return
 	}
-	sp.bulk.freed = append(sp.bulk.freed, number)
+	sp.bulk.freed = appendDoubling(sp.bulk.freed, number)
 	sp.chargeRecords(freedBytes)
 }
 

@@ -19,8 +19,8 @@ import (
 type changes struct {
 	// endedClaims have a stored record that no longer holds.
 	endedClaims []uint64
-	// newNotes are the notes that have replaced those of stored claims, oldest first.
-	newNotes []capturedClaim
+	// newNotes counts the claims that are storedWithOldNote.
+	newNotes int
 	// savedClaims is how many claims were in force at the last Save.
 	savedClaims int
 
@@ -30,6 +30,15 @@ type changes struct {
 	packs         *packs
 	obsoleteBytes int
 }
+
+// storedAs says what the packs have of a claim.
+type storedAs uint8
+
+const (
+	notStored storedAs = iota
+	storedWhole
+	storedWithOldNote
+)
 
 // batch is what one checkpoint writes.
 type batch struct {
@@ -41,6 +50,8 @@ type batch struct {
 	// notes are the claims of earlier packs whose notes alone have changed.
 	notes    []capturedClaim
 	messages []base.NumberedMessage
+	// packsSaves allows savesEntry.
+	packsSaves bool
 }
 
 // capturedClaim has a copy of what may change in a claim's record.
@@ -60,12 +71,17 @@ func (c capturedClaim) noteOrZero() wire.Note {
 	return *c.note
 }
 
+func (c capturedClaim) hasSave() bool { return c.note != nil && c.note.Saved != nil }
+
 func (c *Claim) weight() int { return base.RecordOverhead + len(c.Tuple) }
 
 // unsave makes the stored record of a claim obsolete, because the claim has ended or changed.
 func (m *Machine) unsave(claim *Claim) {
-	if claim.saved {
-		claim.saved = false
+	if claim.stored == storedWithOldNote {
+		m.changes.newNotes--
+	}
+	if claim.stored != notStored {
+		claim.stored = notStored
 		m.changes.endedClaims = append(m.changes.endedClaims, claim.Secret())
 		m.changes.obsoleteBytes += claim.weight()
 	}
@@ -76,8 +92,9 @@ const noteWeight = 128
 
 // storeNewNote has the next checkpoint write a claim's note without its job, which may be large.
 func (m *Machine) storeNewNote(claim *Claim) {
-	if claim.saved {
-		m.changes.newNotes = append(m.changes.newNotes, claim.capture())
+	if claim.stored == storedWhole {
+		claim.stored = storedWithOldNote
+		m.changes.newNotes++
 	}
 }
 
@@ -94,8 +111,11 @@ func (m *Machine) noteMessageDropped(message base.NumberedMessage) {
 func (m *Machine) saveChanges() {
 	c := &m.changes
 	c.obsoleteBytes += m.Requests.TakeObsoleteBytes()
-	c.newNotes = slices.DeleteFunc(c.newNotes, func(n capturedClaim) bool { return !n.claim.saved || n.claim.note != n.note })
-	c.obsoleteBytes += noteWeight * len(c.newNotes)
+	if m.Version() >= wire.Version7 {
+		c.obsoleteBytes += packedSaveWeight * c.newNotes
+	} else {
+		c.obsoleteBytes += noteWeight * c.newNotes
+	}
 	packing := m.Version() >= wire.Version2
 	b := m.collectBatch(packing && (c.singles || 2*c.obsoleteBytes > c.packs.weight))
 	if b.whole || !packing {
@@ -110,25 +130,30 @@ func (m *Machine) saveChanges() {
 	default:
 		m.store.PutLater(base.NoSpace, func(put base.PutFunc) { packs.write(b, put) })
 	}
-	c.singles, c.endedClaims, c.newNotes = !packing, nil, nil
+	c.singles, c.endedClaims, c.newNotes = !packing, nil, 0
 }
 
 func (m *Machine) collectBatch(whole bool) *batch {
 	c := &m.changes
-	b := &batch{whole: whole, ended: endedRecords{Claims: c.endedClaims}}
+	b := &batch{whole: whole, ended: endedRecords{Claims: c.endedClaims}, packsSaves: m.Version() >= wire.Version7}
 	b.slots, b.ended.Slots = m.Requests.CollectSlots(whole)
 	if whole {
 		b.claims = make([]capturedClaim, 0, m.claims.count)
 	} else {
 		b.claims = make([]capturedClaim, 0, max(m.claims.count-c.savedClaims+len(c.endedClaims), 0))
-		b.notes = c.newNotes
+		b.notes = make([]capturedClaim, 0, c.newNotes)
 	}
 	c.savedClaims = m.claims.count
 	for claim := range m.claims.values() {
-		if whole || !claim.saved {
-			claim.saved = true
+		switch {
+		case whole || claim.stored == notStored:
 			b.claims = append(b.claims, claim.capture())
+		case claim.stored == storedWithOldNote:
+			b.notes = append(b.notes, claim.capture())
+		default:
+			continue
 		}
+		claim.stored = storedWhole
 	}
 	b.messages = m.Outboxes.CollectMessages(whole)
 	return b
@@ -158,6 +183,6 @@ func (c capturedClaim) record() claimRecord {
 // follows reports whether c is the next claim of previous's run, and differs in its tuple only.
 func (c capturedClaim) follows(previous capturedClaim) bool {
 	x, y := previous.claim, c.claim
-	return x.run == y.run && x.index+1 == y.index && previous.alone == c.alone && previous.noteOrZero() == c.noteOrZero() && x.comebacks == y.comebacks &&
+	return x.run == y.run && x.index+1 == y.index && previous.alone == c.alone && (previous.note == c.note || previous.noteOrZero() == c.noteOrZero()) && x.comebacks == y.comebacks &&
 		x.client == y.client && previous.standing == c.standing
 }

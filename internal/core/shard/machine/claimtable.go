@@ -19,7 +19,7 @@ import (
 const runBits = 10
 
 // Claim is a tuple that was removed under a lease. Once the command that made it has run, only
-// note, alone, ended, saved, usage, standing and mark may change, because checkpoints read the rest off the loop.
+// note, alone, ended, stored, usage, standing and mark may change, because checkpoints read the rest off the loop.
 type Claim struct {
 	Tuple    []byte
 	run      *claimRun
@@ -32,7 +32,8 @@ type Claim struct {
 	// comebacks is how many times in a row the job has been served ahead of its bag.
 	comebacks uint8
 	// alone is set once the claim is no longer shared.
-	alone, ended, saved bool
+	alone, ended bool
+	stored       storedAs
 	// usage is unknownUsage once the claim has been loaded, unless the ledger had it.
 	usage command.Usage
 }
@@ -209,9 +210,21 @@ func (t *claimTable) add(first uint64, origin claimOrigin, key store.BagKey, lea
 	}
 }
 
-func (t *claimTable) setNote(claim *Claim, note wire.Note) {
-	size := noteMemory(&note) - noteMemory(claim.note)
-	claim.note = &note
+func (t *claimTable) setNote(claim *Claim, note wire.Note) { t.keepNote(claim, &note) }
+
+// withNewSave returns a copy of a note, with an empty save. As one object, they cost the collector less.
+func withNewSave(note *wire.Note) *wire.Note {
+	both := &struct {
+		note  wire.Note
+		saved wire.Saved
+	}{note: *note}
+	both.note.Saved = &both.saved
+	return &both.note
+}
+
+func (t *claimTable) keepNote(claim *Claim, note *wire.Note) {
+	size := noteMemory(note) - noteMemory(claim.note)
+	claim.note = note
 	claim.run.memory += size
 	t.tally(claim.run.bag, 0, size)
 }

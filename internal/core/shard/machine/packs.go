@@ -24,6 +24,7 @@ const (
 	jobsEntry    = 4 // the jobs of some later messages, as bytes
 	messageEntry = 5 // a packedMessage
 	noteEntry    = 6 // a claimNote, from cluster version 6 on
+	savesEntry   = 7 // many notes that have a save, as bytes, from cluster version 7 on
 )
 
 // A pack ends with the entry that takes it to packBytes.
@@ -55,9 +56,15 @@ func (p *packs) write(b *batch, put base.PutFunc) {
 	for _, record := range b.slots {
 		w.add(slotEntry, record, record.Weight())
 	}
-	w.addClaims(b.claims)
+	w.addClaims(b.claims, b.packsSaves)
 	for _, changed := range b.notes {
-		w.add(noteEntry, &claimNote{changed.claim.Secret(), *changed.note}, noteWeight)
+		if !b.packsSaves || !changed.hasSave() {
+			w.add(noteEntry, &claimNote{changed.claim.Secret(), *changed.note}, noteWeight)
+		}
+	}
+	if b.packsSaves {
+		w.addSaves(b.claims)
+		w.addSaves(b.notes)
 	}
 	w.addMessages(b.messages)
 	w.endPack()
@@ -66,15 +73,22 @@ func (p *packs) write(b *batch, put base.PutFunc) {
 	}
 }
 
-// addClaims gives the neighbours of a run one entry.
-func (w *packWriter) addClaims(claims []capturedClaim) {
+// addClaims gives the neighbours of a run one entry. It can leave out the notes that have a save.
+func (w *packWriter) addClaims(claims []capturedClaim, packsSaves bool) {
 	var record claimRecord
+	at := func(i int) capturedClaim {
+		c := claims[i]
+		if packsSaves && c.hasSave() {
+			c.note = nil
+		}
+		return c
+	}
 	for len(claims) > 0 {
 		count, weight, tuples := 0, 0, record.Tuple[:0]
-		for ; count == 0 || count < len(claims) && claims[count].follows(claims[count-1]) && weight < packBytes; count++ {
+		for ; count == 0 || count < len(claims) && at(count).follows(at(count-1)) && weight < packBytes; count++ {
 			tuples, weight = append(tuples, claims[count].claim.Tuple...), weight+claims[count].claim.weight()
 		}
-		record = claims[0].record()
+		record = at(0).record()
 		record.Tuple, record.More, record.Client, record.Stamp = tuples, count-1, claims[0].claim.client, claims[0].claim.run.stamp
 		claims = claims[count:]
 		w.add(claimEntry, &record, weight)
@@ -105,6 +119,10 @@ func (w *packWriter) addMessages(messages []base.NumberedMessage) {
 
 func (w *packWriter) add(kind byte, entry msgp.Marshaler, weight int) {
 	w.pack = wire.Append(append(w.pack, kind), entry)
+	w.endEntry(weight)
+}
+
+func (w *packWriter) endEntry(weight int) {
 	w.weight += weight
 	if len(w.pack) >= packBytes {
 		w.endPack()
@@ -166,6 +184,8 @@ func (r *packReader) loadEntry() (weight int) {
 		r.claims.setNote(r.claims.get(changed.Secret), changed.Note)
 		r.changes.obsoleteBytes += noteWeight
 		return noteWeight
+	case savesEntry:
+		return r.loadSaves()
 	case jobsEntry:
 		jobs, rest, err := msgp.ReadBytesZC(r.rest)
 		base.MustDecode(err)

@@ -157,7 +157,7 @@ func (m *Machine) loadClaims(record *claimRecord) (weight int) {
 		if record.Note != (wire.Note{}) {
 			m.claims.setNote(claim, record.Note)
 		}
-		claim.comebacks, claim.saved, claim.usage = record.Comebacks, true, unknownUsage
+		claim.comebacks, claim.stored, claim.usage = record.Comebacks, storedWhole, unknownUsage
 		claim.standing = command.Standing{Latest: command.ConnectionKey(record.Latest), SparedUntil: record.SparedUntil}
 		weight += claim.weight()
 	}

@@ -73,12 +73,13 @@ func (m *Machine) storeSave(space uint64, save *command.Save, outcome *command.O
 		if m.shouldHandOn(claim) {
 			outcome.HandOn = append(outcome.HandOn, save.Index)
 		}
-		note.Saved = m.saves.Replace(space, note.Saved, &state)
-		if m.beforeSave(claim, &note); note.Saved.HasAdvanced {
-			note.Failures -= note.Preemptions
-			note.Losses, note.Interruptions, note.Preemptions = 0, 0, 0
+		next := withNewSave(&note)
+		m.saves.Replace(space, note.Saved, next.Saved, &state)
+		if m.beforeSave(claim, next); next.Saved.HasAdvanced {
+			next.Failures -= next.Preemptions
+			next.Losses, next.Interruptions, next.Preemptions = 0, 0, 0
 		}
-		m.replaceNote(holder, note)
+		m.keepNewNote(holder, next)
 		return 0
 	}
 	if put != nil {
@@ -124,8 +125,10 @@ func (m *Machine) storeForSave(p *putRecord) command.OwnedValue {
 }
 
 // replaceNote changes the note of a claim in force. The old one stays as it is, since a checkpoint may be reading it.
-func (m *Machine) replaceNote(claim *Claim, note wire.Note) {
-	m.claims.setNote(claim, note)
+func (m *Machine) replaceNote(claim *Claim, note wire.Note) { m.keepNewNote(claim, &note) }
+
+func (m *Machine) keepNewNote(claim *Claim, note *wire.Note) {
+	m.claims.keepNote(claim, note)
 	m.storeNewNote(claim)
 }
 

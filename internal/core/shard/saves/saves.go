@@ -74,9 +74,9 @@ type State struct {
 	Tag                      string
 }
 
-// Replace stores a job's next state in the place of its last, which may be nil, and returns what its note is to have.
-func (b *Book) Replace(space uint64, last *wire.Saved, state *State) *wire.Saved {
-	next := &wire.Saved{Number: 1, Size: uint64(len(state.Inline)), RanMillis: state.RanMillis, Stamp: state.Stamp, Serial: state.Serial, Tag: state.Tag}
+// Replace stores a job's next state in the place of its last, which may be nil, and describes it in next.
+func (b *Book) Replace(space uint64, last, next *wire.Saved, state *State) {
+	*next = wire.Saved{Number: 1, Size: uint64(len(state.Inline)), RanMillis: state.RanMillis, Stamp: state.Stamp, Serial: state.Serial, Tag: state.Tag}
 	if last == nil {
 		next.ID = b.shard.NewSerial()
 	} else {
@@ -91,11 +91,11 @@ func (b *Book) Replace(space uint64, last *wire.Saved, state *State) *wire.Saved
 	}
 	next.HasAdvanced = last == nil || last.HasAdvanced || last.Size != next.Size || last.Sum != next.Sum || !bytes.Equal(last.Hash, next.Hash)
 	if last != nil {
-		b.shard.DeleteValues(b.removeState(space, last))
+		b.shard.DeleteValues(b.freeState(space, last))
 	}
 	b.putState(space, next, record)
+	b.shard.CountBytes(space, InlineBytes(next)-InlineBytes(last))
 	b.keep(space, next, state.Sealed)
-	return next
 }
 
 // Has reports whether a job's save, which may be nil, has these bytes. A large state is given by its value.
@@ -125,23 +125,28 @@ func ValueOf(saved *wire.Saved) command.OwnedValue {
 	return command.OwnedValue{Space: saved.Space, Value: wire.Value{Shard: saved.Home, Serial: saved.Put, Size: saved.Size, Hash: saved.Hash}}
 }
 
+// putState leaves the count of bytes to its caller.
 func (b *Book) putState(space uint64, saved *wire.Saved, record []byte) {
 	if saved.IsPut() {
 		b.store.Put(space, ownedKey(saved, statePlace), wire.Append(nil, new(ValueOf(saved))))
 		return
 	}
 	saved.Record = b.store.AppendBulk(space, record)
-	b.shard.CountBytes(space, InlineBytes(saved))
 }
 
 // removeState returns the value of a large state, which the job no longer owns here.
 func (b *Book) removeState(space uint64, saved *wire.Saved) []command.OwnedValue {
+	b.shard.CountBytes(space, -InlineBytes(saved))
+	return b.freeState(space, saved)
+}
+
+// freeState is removeState without the count of bytes.
+func (b *Book) freeState(space uint64, saved *wire.Saved) []command.OwnedValue {
 	if saved.IsPut() {
 		b.store.Delete(space, ownedKey(saved, statePlace))
 		return []command.OwnedValue{ValueOf(saved)}
 	}
 	b.store.FreeBulk(space, saved.Record)
-	b.shard.CountBytes(space, -InlineBytes(saved))
 	return nil
 }
 

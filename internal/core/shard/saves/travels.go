@@ -82,6 +82,7 @@ func (b *Book) Unpack(space uint64, packed []byte) *wire.Saved {
 	saved := new(luggage.Saved)
 	saved.ID, saved.Kept = b.shard.NewSerial(), 0
 	b.putState(space, saved, luggage.State)
+	b.shard.CountBytes(space, InlineBytes(saved))
 	b.keep(space, saved, luggage.Kept)
 	b.travelOf(space, saved, 1)
 	return saved
