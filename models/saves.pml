@@ -16,11 +16,15 @@
  *   6. A new copy replaces the present one. It replaces the holder instead only if the present one has overtaken that.
  *   7. A run may read its state at any time after its claim. If a copy has replaced that, the read ends the claim, at no cost.
  *   8. A copy's ending costs nothing. After many, the shard may give up a silent holder, which is that holder's failure.
+ *   9. A run's first save may be tentative. That is refused while it would overtake the holder, and is then offered again.
+ *  10. With TAKES_BACK, a run that is failing may replace its stored save by the state that it began from. The copy has begun from
+ *      the later state, so it stays, and rule 7 holds for it too. This is the one save that sets the stored state back.
  *
  * Checked: the stored state never goes back, is whole, and is at least every confirmed one. A run that descends from it can always
  * read it. No choice of a leader ends such a holder. The job counts once, for its group too, with only the winner's value. No value
  * outlives the job. Neither a copy's ending nor a replaced state costs a try, and a job is parked for losses only if it has
  * not advanced between them. Every save that arrives has a step that answers it, so none waits for another run.
+ * A tentative save stops no run, and is refused only beside a holder that can still save. Taking a save back ends no copy.
  *
  * Broken variants (define one):
  *   ANY_CLAIM_SAVES  an overtaken holder may save
@@ -37,6 +41,10 @@
  *   EARLY_HAND_BACK  the holder's ending hands the job back although its copy runs
  *   COPY_CHARGED     a copy's failure costs a try
  *   LOSSES_STAY      a save does not clear the job's losses
+ *   KEPT_BACK        a tentative save is refused although the first run has ended
+ *   OVERTAKES        a tentative save is stored like any other
+ *   BACK_ENDS_COPY   with TAKES_BACK, that save is like any other
+ *   AHEAD_FAILS      with TAKES_BACK, only an overtaken holder's late read is excused
  *   LATE_RUN_FAILS   rule 7 is dropped, so a run that finds its state replaced fails
  */
 #ifndef RUNS
@@ -62,6 +70,17 @@ byte results, group_reports;
 byte at[RUNS], made[RUNS], base[RUNS] = NONE, state_at[RUNS * SAVES];
 bool sent[RUNS * SAVES], is_over[RUNS], is_low[RUNS];
 
+/* `ahead` is the run that began from a save which has been taken back, and `loaded` what each run began from. */
+#ifdef TAKES_BACK
+byte ahead = NONE, loaded[RUNS];
+bool takes_back[RUNS];
+#define IS_AHEAD(r) (ahead == (r))
+#define IS_TAKEN_BACK(r, s) ((s) == 1 && takes_back[r])
+#else
+#define IS_AHEAD(r) false
+#define IS_TAKEN_BACK(r, s) false
+#endif
+
 /* What the checks remember. */
 byte confirmed, holders_failures, losses_in_a_row;
 
@@ -72,6 +91,9 @@ byte confirmed, holders_failures, losses_in_a_row;
 inline begin_run(role) {
   role = runs; runs++;
   at[role] = STORED; base[role] = saved;
+#ifdef TAKES_BACK
+  loaded[role] = STORED;
+#endif
   assert(at[role] >= confirmed)
 }
 
@@ -81,6 +103,9 @@ inline end_claim(r) {
   exists[VALUE(r, 0)] = exists[VALUE(r, 0)] && saved == VALUE(r, 0);
   exists[VALUE(r, 1)] = exists[VALUE(r, 1)] && saved == VALUE(r, 1);
   base[r] = NONE;
+#ifdef TAKES_BACK
+  ahead = (ahead == r -> NONE : ahead); loaded[r] = 0; takes_back[r] = false;
+#endif
 #ifndef UNFENCED
   /* Nothing that this run does or has sent can take effect any more, so forgetting it keeps the search small. */
   at[r] = 0; made[r] = 0; used[r] = 0; is_low[r] = false; is_over[r] = true; sent[VALUE(r, 0)] = false; sent[VALUE(r, 1)] = false;
@@ -163,10 +188,13 @@ inline give_up(r, fails, is_lost) {
 
 /* A save that has been sent stays on its way, so it may arrive any number of times. */
 inline apply_save(r, s) {
-  assert(state_at[VALUE(r, s)] >= STORED);
+  assert(state_at[VALUE(r, s)] >= STORED || IS_TAKEN_BACK(r, s));
   if
-#ifndef COPY_STAYS
-  :: holder == r -> end_copy()
+#if defined(TAKES_BACK) && !defined(BACK_ENDS_COPY)
+  :: holder == r && IS_TAKEN_BACK(r, s) -> ahead = (copy == NONE -> ahead : copy)
+  :: holder == r && !IS_TAKEN_BACK(r, s) -> end_copy()
+#elif !defined(COPY_STAYS)
+  :: holder == r -> assert(copy == NONE || !IS_TAKEN_BACK(r, s)); end_copy()
 #endif
   :: copy == r -> overtaken = true
   :: else
@@ -200,6 +228,27 @@ inline answer_save(r, s) {
   fi
 }
 
+#if defined(KEPT_BACK)
+#define IS_SHADOWED(r) IN_FORCE(r)
+#elif defined(OVERTAKES)
+#define IS_SHADOWED(r) false
+#else
+#define IS_SHADOWED(r) (copy == (r) && !overtaken)
+#endif
+
+inline answer_tentative(r) {
+  if
+  :: IS_NEW(r, 0) && IS_SHADOWED(r) ->
+     assert(holder != r && MAY_SAVE(holder));
+     sent[VALUE(r, 0)] = false; exists[VALUE(r, 0)] = false
+  :: else ->
+     if
+     :: copy == r && !overtaken -> answer_save(r, 0); assert(!overtaken)
+     :: else -> answer_save(r, 0)
+     fi
+  fi
+}
+
 #define SAVE_STEPS(s) \
   :: d_step { made[me] > s && !sent[VALUE(me, s)] && IN_FORCE(me) && !exists[VALUE(me, s)] -> exists[VALUE(me, s)] = true } \
   :: d_step { made[me] > s && !sent[VALUE(me, s)] && MAY_SEND(VALUE(me, s)) -> sent[VALUE(me, s)] = true } \
@@ -212,7 +261,10 @@ active [RUNS] proctype worker() {
   /* A run reads its state before it does any work, and is slow or fast at each step. */
   :: d_step { base[me] != NONE && exists[base[me]] -> base[me] = NONE }
   :: d_step { base[me] != NONE && !exists[base[me]] ->
+#ifdef AHEAD_FAILS
        assert(IS_OVERTAKEN(me));
+#endif
+       assert(IS_OVERTAKEN(me) || IS_AHEAD(me));
 #ifdef LATE_RUN_FAILS
        failures++;
 #endif
@@ -224,6 +276,10 @@ active [RUNS] proctype worker() {
   :: d_step { made[me] == 1 && used[me] == 1 -> is_low[me] = true }  /* another process takes the claim over */
   SAVE_STEPS(0)
   SAVE_STEPS(1)
+  :: d_step { sent[VALUE(me, 0)] && me > 0 -> answer_tentative(me) }
+#ifdef TAKES_BACK
+  :: d_step { made[me] == 1 && used[me] == 1 && !is_over[me] -> state_at[VALUE(me, 1)] = loaded[me]; takes_back[me] = true; made[me]++ }
+#endif
   :: d_step { base[me] == NONE && !is_over[me] && IN_FORCE(me) -> is_over[me] = true; has_result_value[me] = true }
 
   :: d_step { is_over[me] && IN_FORCE(me) ->
@@ -294,8 +350,8 @@ active proctype audit() {
     assert((job == claimed) == (holder != NONE) && (copy == NONE || holder != NONE));
     assert(saved == NONE || exists[saved]);
     assert(job == done || STORED >= confirmed);
-    assert(copy == NONE || base[copy] == NONE || exists[base[copy]]);
-    assert(holder == NONE || overtaken || base[holder] == NONE || exists[base[holder]]);
+    assert(copy == NONE || IS_AHEAD(copy) || base[copy] == NONE || exists[base[copy]]);
+    assert(holder == NONE || overtaken || IS_AHEAD(holder) || base[holder] == NONE || exists[base[holder]]);
     assert(job == claimed || values == (saved != NONE) && result_values == results);
     assert(job != done || saved == NONE);
     assert(failures == holders_failures);
