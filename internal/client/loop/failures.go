@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/client/health"
 	"github.com/shardline/shardline/internal/client/history"
+	"github.com/shardline/shardline/internal/client/order"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -161,19 +162,17 @@ func (l *loop) censusWith(needsOldestRun func(*health.Census) bool) *health.Cens
 	return c
 }
 
-// oldestRun returns for how long a connected worker has held one of the loop's jobs, at most.
+// oldestRun returns for how long a connected worker has held one of the loop's jobs, at most. A long run spares failed jobs
+// their tries, so a worker that could be at a silent node counts as connected. Otherwise that node's trouble would cost them.
 func (l *loop) oldestRun(ctx context.Context) (oldest time.Duration, _ error) {
-	for cursor := []byte(nil); ; {
-		page, err := l.space.callAtOnce(ctx, &wire.Request{Op: wire.OpHeld, Pattern: l.jobs.Encoded, Cursor: cursor})
-		for _, claim := range page.Held {
-			if !claim.Gone {
-				oldest = max(oldest, fromMillis(claim.AgeMillis))
-			}
+	call := func(r *wire.Request) (wire.Reply, error) { return l.space.callAtOnce(ctx, r) }
+	for claim, err := range order.LiveClaims(call, wire.Request{Pattern: l.jobs.Encoded}) {
+		if err != nil {
+			return 0, err
 		}
-		if cursor = page.Cursor; err != nil || len(cursor) == 0 {
-			return oldest, err
-		}
+		oldest = max(oldest, fromMillis(claim.AgeMillis))
 	}
+	return oldest, nil
 }
 
 // removals asks how many jobs have left the loop's bags without being finished, or returns nil.

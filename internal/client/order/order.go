@@ -5,6 +5,7 @@
 package order
 
 import (
+	"iter"
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -35,16 +36,34 @@ func (q Question) HasCompany(call func(*wire.Request) (wire.Reply, error)) bool 
 		return false
 	}
 	// A worker that was killed and started again finds its own earlier claims. Check marks those as gone even while a node is down.
+	first := wire.Request{Space: q.Space, Pattern: q.Pattern, Max: min(uint32(q.Own+firstListed), limits.BatchHeld), Check: true}
 	live := 0
-	for cursor, most := []byte(nil), uint32(q.Own+firstListed); ; most = limits.BatchHeld {
-		page, err := call(&wire.Request{Op: wire.OpHeld, Space: q.Space, Pattern: q.Pattern, Cursor: cursor, Max: min(most, limits.BatchHeld), Check: true})
-		for _, claim := range page.Held {
-			if !claim.Gone {
-				live++
-			}
+	for _, err := range LiveClaims(call, first) {
+		if live++; err != nil || live > q.Own {
+			return err == nil
 		}
-		if cursor = page.Cursor; live > q.Own || err != nil || len(cursor) == 0 {
-			return live > q.Own
+	}
+	return false
+}
+
+// LiveClaims yields the claims on a pattern's jobs whose workers have not gone, and ends with the error of a call that fails.
+// first has the arguments of the first page. Its Check decides a doubt: with it, a worker that could be at a silent node has gone.
+func LiveClaims(call func(*wire.Request) (wire.Reply, error), first wire.Request) iter.Seq2[wire.Holding, error] {
+	return func(yield func(wire.Holding, error) bool) {
+		for cursor, most := []byte(nil), first.Max; ; most = limits.BatchHeld {
+			page, err := call(&wire.Request{Op: wire.OpHeld, Space: first.Space, Pattern: first.Pattern, Cursor: cursor, Max: most, Check: first.Check})
+			if err != nil {
+				yield(wire.Holding{}, err)
+				return
+			}
+			for _, claim := range page.Held {
+				if !claim.Gone && !yield(claim, nil) {
+					return
+				}
+			}
+			if cursor = page.Cursor; len(cursor) == 0 {
+				return
+			}
 		}
 	}
 }
