@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -21,6 +22,8 @@ func TestCaptures(t *testing.T) {
 		"but not if a later write has begun":                laterWriteTakesNothingBack,
 		"nor after the cluster's trouble":                   troubleTakesNothingBack,
 		"a program that reads a pipe may save":              programBehindAFullPipeSaves,
+		"so may one that keeps up with its feeder":          programThatKeepsUpSaves,
+		"a filter counts whatever it is doing":              busyFilterCounts,
 		"no save behind a filter":                           noSaveBehindAFilter,
 		"a state's link does not lead out":                  linkDoesNotLeadOut,
 	})
@@ -64,6 +67,34 @@ func noSaveBehindAFilter(s *shell) {
 		require.Contains(s, worker.stderr.String(), "through a filter")
 	}
 	s.resumesFrom("tee")
+}
+
+func programThatKeepsUpSaves(s *shell) {
+	s.add("a")
+	program := s.write("dock.sh", `while read line; do echo "docking $line" >&2; printf "$line" > state; done`)
+	for _, reader := range []string{"sh " + program, "{ sh " + program + "; true; }"} {
+		state := fmt.Sprint("step", len(reader))
+		isSaved := `until [ "$(cat state 2> /dev/null)" = ` + state + ` ] && pgrep -s 0 -r S -f 'dock[.]sh' > /dev/null; do sleep 0.05; done; shardline save state`
+		worker := s.start("work", jobs, "--limit", "1", "--tries", "9", "--signal-grace", "0", "--",
+			s.script(`{ echo `+state+`; `+isSaved+`; } | `+reader+`; exit 1`))
+		worker.exits(0)
+		require.NotContains(s, worker.stderr.String(), "filter")
+	}
+	s.resumesFrom(fmt.Sprint("step", len("{ sh "+program+"; true; }")))
+}
+
+func busyFilterCounts(s *shell) {
+	s.add("a")
+	logger := s.write("logger.sh", `exec 3> raw.log; while read line; do echo "$line" >&2; echo "$line" >&3; done`)
+	for filter, isReady := range map[string]string{
+		`{ sleep 3600; sed s/a/b/; }`: `pgrep -s 0 -r S -f '^sleep 3600' > /dev/null`,
+		"sh " + logger:                `[ -s raw.log ]`,
+	} {
+		compute := `echo result; until ` + isReady + `; do sleep 0.05; done; printf lacking > state; shardline save state; pkill -s 0 -f '^sleep 3600'`
+		worker := s.start("work", jobs, "--limit", "1", "--tries", "9", "--signal-grace", "0", "--", s.script(`set +e; { `+compute+`; } | `+filter+`; exit 1`))
+		worker.exits(0)
+		require.Contains(s, worker.stderr.String(), "through a filter", filter)
+	}
 }
 
 func linkDoesNotLeadOut(s *shell) {

@@ -62,7 +62,7 @@ func (w *worker) run(working context.Context) (made []shardline.Tuple, err error
 	defer process.RemoveScratch(scratch)
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(cmd.Env, fmt.Sprint("SHARDLINE_FAILURES=", job.Failures), ClaimVariable+"="+job.Handle().String()), writer, stderr.Pipe
 	cmd.Env = append(cmd.Env, spaceVariable+job.Terms.SpaceName)
-	stdout, outputEnded := &cappedOutput{pipe: reader, stop: cancel}, make(chan struct{})
+	stdout, outputEnded := &cappedOutput{pipe: reader, stop: cancel, log: stderr}, make(chan struct{})
 	s := &w.slots[slot]
 	s.running.begin(working, stdout)
 	defer s.running.end()

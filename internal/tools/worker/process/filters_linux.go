@@ -11,10 +11,11 @@ import (
 
 // HasFilter reports whether a program passes its output to this pipe through a filter such as sed, which may hold some of it back.
 //
-// A filter reads a pipe that another process still writes, and keeps up with it. A program that is fed its input leaves a backlog instead.
-// A loop of the shell, or xargs, has children and leaves the printing to them. Those share its input, and are filters only while they
-// wait for that. And tee passes everything on at once.
-func HasFilter(program int, output *os.File) bool {
+// A filter reads a pipe that another process still writes, and keeps up with it. A program that is fed its input leaves a backlog
+// instead, or has written the state itself. A loop of the shell, or xargs, has children and leaves the printing to them. Those share
+// its input, and are filters while they wait for that, or if none who shares it has written a byte, so that the state is another's.
+// And tee passes everything on at once.
+func HasFilter(program int, output *os.File, log *ErrorOutput) bool {
 	type stage struct {
 		pid     int
 		in, out string
@@ -37,12 +38,13 @@ func HasFilter(program int, output *os.File) bool {
 	for i := 0; i < len(outputs); i++ {
 		for _, s := range stages {
 			isFed := strings.HasPrefix(s.in, "pipe:") && slices.ContainsFunc(stages, func(other stage) bool { return other.out == s.in })
+			sharesInputAndWrites := func(other stage) bool { return other.in == s.in && writtenBy(other.pid) != 0 }
 			switch {
 			case s.out != outputs[i] || !isFed || s.hasChildren || slices.Contains(outputs, s.in):
-			case !s.isHead && !awaitsInput(s.pid) || hasBacklog(s.pid):
+			case !s.isHead && !awaitsInput(s.pid) && slices.ContainsFunc(stages, sharesInputAndWrites) || hasBacklog(s.pid):
 			case statOf(s.pid).Comm == "tee":
 				outputs = append(outputs, s.in)
-			default:
+			case !mayHaveSaved(s.pid, log):
 				return true
 			}
 		}
@@ -59,6 +61,34 @@ func descriptorOf(process string, number uintptr) string {
 func awaitsInput(pid int) bool {
 	call, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/syscall") // The process may be gone.
 	return strings.HasPrefix(string(call), strconv.Itoa(unix.SYS_READ)+" 0x0 ")
+}
+
+// mayHaveSaved reports whether a process has written more than the job's error output and its own open files can account for.
+// A filter that keeps a log has not.
+func mayHaveSaved(pid int, log *ErrorOutput) bool {
+	unexplained, folder := writtenBy(pid), "/proc/"+strconv.Itoa(pid) // It is read first, since the others only grow.
+	descriptors, _ := os.ReadDir(folder + "/fdinfo")                  // The process may be gone.
+	for _, descriptor := range descriptors {
+		if info := folder + "/fdinfo/" + descriptor.Name(); numberIn(info, "flags:")&unix.O_ACCMODE == unix.O_WRONLY {
+			unexplained -= max(numberIn(info, "pos:"), 0)
+		}
+	}
+	return unexplained > 0 && unexplained > log.Size()
+}
+
+// writtenBy returns how many bytes a process and the children that it has outlived have written, or -1 if that is hidden.
+func writtenBy(pid int) int64 { return numberIn("/proc/"+strconv.Itoa(pid)+"/io", "wchar:") }
+
+// numberIn returns the number behind a label in a file of the kernel's, or -1. One that begins with 0 is octal.
+func numberIn(path, label string) int64 {
+	text, _ := os.ReadFile(path) // The process may be gone.
+	words := strings.Fields(string(text))
+	if i := slices.Index(words, label); i >= 0 && i+1 < len(words) {
+		if number, err := strconv.ParseInt(words[i+1], 0, 64); err == nil {
+			return number
+		}
+	}
+	return -1
 }
 
 // hasBacklog reports whether the pipe that is a process's standard input is over half full.

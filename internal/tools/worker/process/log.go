@@ -37,6 +37,8 @@ type ErrorOutput struct {
 
 	mu   sync.Mutex
 	text []byte
+	// total counts all the bytes that have been read.
+	total int64
 }
 
 // NewErrorOutput returns an error output that is passed on to log.
@@ -74,16 +76,29 @@ func (o *ErrorOutput) read(pipe uintptr, most int) (hasEnded bool) {
 
 // Take returns what is kept of all that the program has written since the last call.
 func (o *ErrorOutput) Take() (text []byte) {
-	const largestPipe = 1 << 20
-	_ = o.reader.Control(func(pipe uintptr) { o.read(pipe, largestPipe) }) // it may have ended
+	o.catchUp()
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	text, o.text = o.text, nil
 	return text
 }
 
+// Size returns how many bytes the program has written by now.
+func (o *ErrorOutput) Size() int64 {
+	o.catchUp()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.total
+}
+
+func (o *ErrorOutput) catchUp() {
+	const largestPipe = 1 << 20
+	_ = o.reader.Control(func(pipe uintptr) { o.read(pipe, largestPipe) }) // it may have ended
+}
+
 func (o *ErrorOutput) add(b []byte) {
 	o.mu.Lock()
+	o.total += int64(len(b))
 	o.text = history.Abridge(append(o.text, b...), limits.ErrorBytes)
 	o.mu.Unlock()
 	_, _ = o.log.Write(b) // a full log must not fail the job

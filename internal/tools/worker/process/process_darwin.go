@@ -63,4 +63,4 @@ func PeakBelow(int, time.Duration) int64 { return 0 }
 func ResetPeak(int) {}
 
 // HasFilter cannot see a program's pipes here.
-func HasFilter(int, *os.File) bool { return false }
+func HasFilter(int, *os.File, *ErrorOutput) bool { return false }
