@@ -22,8 +22,8 @@ type State struct {
 	file *sharedFile
 	size int64
 	// release gives up this state's share of the file, once.
-	release func()
-	isHeld  bool
+	release           func()
+	isHeld, isEarlier bool
 }
 
 // sharedFile is closed when the last state that has it is discarded.
@@ -91,7 +91,13 @@ func (s State) forSending() (State, error) {
 	}
 	data := make([]byte, s.size)
 	_, err = io.ReadFull(s.reader(), data)
-	return State{data: data, size: s.size, isHeld: s.isHeld}, err
+	return State{data: data, size: s.size, isHeld: s.isHeld, isEarlier: s.isEarlier}, err
+}
+
+// Earlier returns the same state, marked as the one before the run's last save, which it takes back.
+func (s State) Earlier() State {
+	s.isEarlier = true
+	return s
 }
 
 // Share returns the same state for a second owner, without a copy.
