@@ -60,7 +60,7 @@ func (l *leader) wire(number uint64) {
 		{start: l.delays.Start, flush: l.delays.Flush},
 		{flush: l.quotas.Flush, tick: l.quotas.Tick},
 		{tick: l.surveys.Tick},
-		{tick: l.values.Tick},
+		{flush: l.values.Flush, tick: l.values.Tick},
 		{tick: l.followPending},
 		{flush: l.flushFences},
 	}
@@ -135,7 +135,7 @@ func (l *leader) connect(number uint64) {
 		SendOrders:     l.wide.SendOrders,
 	})
 	l.surveys = surveys.New(term, surveys.Needs{HasLostWorker: l.leases.HasLostWorker, MayStartJobOf: l.mayStartJobOf})
-	l.values = values.New(term, values.Needs{FollowRecovery: l.wide.FollowRecovery})
+	l.values = values.New(term, values.Needs{FollowRecovery: l.wide.FollowRecovery, HasRoomForPiece: l.hasRoomForPiece})
 	l.walks = walks.New(term, &h.walks, walks.Needs{
 		CountWaiters: l.match.CountWaiters,
 		MemoryBytes:  h.memoryBytes,

@@ -41,6 +41,8 @@ const _ = uint(commandBytes - limits.RequestBytes - 6*limits.RequestTuples - 64*
 type log struct {
 	inFlight []entry
 	unsent   []entry
+	// pieceBytes is the sum of theirs.
+	pieceBytes int
 	// version is that of the last Version proposed in this term, if there was one.
 	version uint32
 	// movedAt is when an entry was last applied, or sent while none was in flight.
@@ -56,6 +58,8 @@ type entry struct {
 	isEnded bool
 	// savedBytes is how much larger its column blocks are as rows.
 	savedBytes int
+	// pieceBytes is the size of its pieces of large values.
+	pieceBytes int
 }
 
 func (e *entry) isFull() bool { return e.isEnded || len(e.data)+e.savedBytes >= entryBytes }
@@ -115,6 +119,9 @@ func (l *leader) propose(c *call) {
 	}
 	last.calls = append(last.calls, c)
 	last.savedBytes += command.SavedBytes(c.Command)
+	if c.Kind.Growth() == command.ByPieces {
+		last.pieceBytes, g.pieceBytes = last.pieceBytes+len(last.data)-start, g.pieceBytes+len(last.data)-start
+	}
 	if l.mayNeedDisk(c) {
 		last.data = machine.MarkCold(last.data)
 	}
@@ -159,7 +166,7 @@ func (l *leader) flushLog() (proposed bool) {
 		if len(g.inFlight) == 0 {
 			g.movedAt = l.now()
 		}
-		g.inFlight = append(g.inFlight, entry{calls: g.unsent[0].calls})
+		g.inFlight = append(g.inFlight, entry{calls: g.unsent[0].calls, pieceBytes: g.unsent[0].pieceBytes})
 		g.unsent, proposed = kernel.DropFirst(g.unsent), true
 	}
 	return proposed
@@ -183,6 +190,7 @@ func (h *Host) returnBuffer(buffer []byte) {
 
 func (l *leader) apply(data []byte) {
 	calls := l.log.inFlight[0].calls
+	l.log.pieceBytes -= l.log.inFlight[0].pieceBytes
 	l.log.inFlight, l.log.movedAt = kernel.DropFirst(l.log.inFlight), l.now()
 	l.confirmedUntil = l.now() + justCommitted
 	l.fences.applied++

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -71,4 +72,30 @@ func TestIdlePutsEndAFewHundredAtATime(t *testing.T) {
 	r.settle()
 	r.pass(limits.PutIdle+15*time.Second, env.TickInterval)
 	require.Zero(t, left)
+}
+
+func TestPiecesWaitOutsideTheLogWhereOtherCommandsPassThem(t *testing.T) {
+	const pieces, roomFor = 4, 1
+	r := newRig(t, 1)
+	r.host.MemoryBytes = 32 * roomFor * limits.PieceBytes
+	r.settle()
+	var calls []*link.Call
+	stored := 0
+	for range pieces {
+		put := r.request(&command.BeginPut{Request: command.Request{Space: space}, Data: make([]byte, limits.PieceBytes)})
+		calls = append(calls, r.links.Call(0, put, func(*command.Answer) { stored++ }))
+	}
+	out := r.send(r.request(outOf(item{"a", 1, 1})))
+	for out.Outcome.Status == command.Undecided && r.turn() {
+	}
+	require.Equal(t, command.Done, out.Outcome.Status)
+	require.LessOrEqual(t, stored, roomFor)
+
+	// A stream that restarts withdraws its calls too, before it sends them again.
+	for _, call := range calls[pieces/2:] {
+		r.links.Withdraw(call, nil)
+	}
+	r.pass(time.Second, env.TickInterval)
+	require.Equal(t, pieces/2, stored)
+	require.Less(t, len(slices.Concat(r.log...)), (pieces/2+1)*limits.PieceBytes)
 }

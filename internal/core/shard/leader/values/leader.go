@@ -14,6 +14,8 @@ import (
 type Needs struct {
 	// FollowRecovery logs the shard's Respan now, if a recovery calls for one.
 	FollowRecovery func()
+	// HasRoomForPiece reports whether the log may take another now.
+	HasRoomForPiece func() bool
 }
 
 // New begins a term.
@@ -23,6 +25,7 @@ func New(term *kernel.Term, needs Needs) Leader {
 
 // Tick runs the timers.
 func (l *Leader) Tick() {
+	l.tickHeldPieces()
 	l.tickValues()
 	l.tickMending()
 }
@@ -35,8 +38,8 @@ func (l *Leader) Stop() {
 
 // Handlers serve the commands of this feature.
 var Handlers = kernel.Handlers[*Leader]{
-	command.KindBeginPut:    {Serve: (*Leader).Propose, DiskFull: kernel.Typed((*Leader).withholdPut)},
-	command.KindPutPiece:    {Serve: (*Leader).Propose, DiskFull: (*Leader).withholdPiece, Traits: kernel.ReadsDisk},
+	command.KindBeginPut:    {Serve: (*Leader).servePiece, DiskFull: kernel.Typed((*Leader).withholdPut)},
+	command.KindPutPiece:    {Serve: (*Leader).servePiece, DiskFull: (*Leader).withholdPiece, Traits: kernel.ReadsDisk},
 	command.KindSealPut:     {Serve: (*Leader).serveSealPut},
 	command.KindDeleteValue: {Serve: (*Leader).Propose, Traits: kernel.ReadsDisk},
 	command.KindDropPieces:  {Serve: (*Leader).Propose, Traits: kernel.ReadsDisk},

@@ -30,6 +30,8 @@ type Leader struct {
 	*kernel.Term
 	needs Needs
 
+	// held are the pieces that wait for room in the log, oldest first.
+	held []*kernel.Call
 	// heardAt is when each open put last gave a sign of life, or was first seen.
 	heardAt   map[uint64]time.Duration
 	nextCheck time.Duration
