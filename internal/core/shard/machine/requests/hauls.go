@@ -47,10 +47,12 @@ func (st *State) joinHaul(record *Record) {
 	}
 }
 
-// joinRows is joinHaul for what needs rows, or the same bytes on all replicas.
-func (st *State) joinRows(record *Record) {
+// inRows returns a copy of a record for what needs rows, or the same bytes on all replicas. A checkpoint may be encoding the original.
+func (st *State) inRows(record *Record) *Record {
 	st.joinHaul(record)
-	record.Outcome.Tuples, record.Outcome.MixedBytes = record.Outcome.Rows(), 0
+	copied := *record
+	copied.Outcome.Tuples, copied.Outcome.MixedBytes = record.Outcome.Rows(), 0
+	return &copied
 }
 
 // dropAnswer is for a record that is about to be replaced or forgotten.

@@ -47,15 +47,15 @@ func (st *State) Spill(c *command.Spill) {
 		return
 	}
 	g := st.openGeneration()
-	for _, record := range leaving {
-		st.joinRows(record)
+	for _, inMemory := range leaving {
+		record := st.inRows(inMemory)
 		g.Stamp, g.Seen = max(g.Stamp, record.Stamp), max(g.Seen, record.Seen)
 		g.Records, g.Bytes = g.Records+1, g.Bytes+record.Outcome.Msgsize()
 		if st.Version() >= wire.Version3 && len(record.Outcome.Tuples) >= LargeAnswerBytes {
 			st.dropEarlierCopies(record)
 		}
 		st.Store.Put(g.Space(), record.ID().Key(), st.Encode(st.shelve(g, record)))
-		st.removeSlotRecord(record)
+		st.removeSlotRecord(inMemory)
 	}
 }
 

@@ -34,9 +34,8 @@ func (st *State) Undo(c *command.Undo) command.Outcome {
 		if st.ClosedPartOf(c) != "" {
 			return command.Outcome{}
 		}
-		st.joinRows(record)
 		if isClaim := record.Outcome.Secret != 0; !isClaim {
-			outcome.Count = st.restore(c.Space, &record.Outcome, c.Kept)
+			outcome.Count = st.restore(c.Space, &st.inRows(record).Outcome, c.Kept)
 		}
 	}
 	st.recordSlot(&c.Request, record, &outcome)
@@ -84,8 +83,7 @@ func (st *State) rowsToUndo(c *command.Undo) []byte {
 	if record == nil || record.Seq+1 != c.Seq || record.Outcome.Secret != 0 {
 		return nil
 	}
-	st.joinRows(record)
-	return record.Outcome.Tuples
+	return st.inRows(record).Outcome.Tuples
 }
 
 // ClosedPartOf returns a bag whose part here has closed, and to which an undo would return a tuple, or "".
