@@ -105,6 +105,9 @@ func (n *Node) FlushFront() (more, mailed bool) { return n.front.flush() }
 // NoteTurn says how long the last turn of the back took. Gateways send less to a node whose turns are long.
 func (n *Node) NoteTurn(took time.Duration) { n.back.host.NoteTurn(took) }
 
+// ApplyFollowersOffLoop says whether the node has a core to spare for the shards that it follows.
+func (n *Node) ApplyFollowersOffLoop(isOn bool) { n.back.host.ApplyFollowersOffLoop(isOn) }
+
 // Err is a failure that the node cannot go on after. It must be checked after Flush,
 // before the turn's messages and replies leave.
 func (n *Node) Err() error { return n.back.Err() }

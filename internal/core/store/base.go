@@ -22,7 +22,9 @@ const baseBuckets = 1 << 13
 func baseBucket(k BagKey) uint64 { return xxhash.Sum64String(string(k)) % baseBuckets }
 
 // NewBase returns the base of this moment. It ends all earlier ones but kept, which may be nil.
+// A shard that lags behind its log gives an earlier one, which only makes old tuples count as new.
 func (s *Shard) NewBase(kept *Base) *Base {
+	s.recall()
 	base := &Base{end: s.appended + 1, tails: map[uint64]uint64{}}
 	s.bases = [2]*Base{kept, base}
 	s.basesMade++

@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"container/list"
 	"log/slog"
 
 	"github.com/shardline/shardline/internal/core/env"
@@ -35,6 +34,9 @@ type Engine struct {
 	// keepsLongKeys lets a test write them as releases before 0.3 did; see long_keys.go.
 	keepsLongKeys bool
 
+	// loan has the shards that are lent, or is nil. standsInFor is set instead on their engine of that time. See loan.go.
+	loan, standsInFor *Loan
+
 	// view is the disk as of the last write that the loop has seen end, so what
 	// the loop reads never depends on the progress of work off it.
 	view *view
@@ -55,9 +57,9 @@ type Engine struct {
 	sequential sequentialBags
 	generation uint64 // the last one given out
 
-	residents        list.List // of *bag, in the order of eviction
-	emptied          []*bag    // were empty when saved, and leave memory unless refilled
-	spares           spares
+	residents        *residents
+	emptied          []*bag // were empty when saved, and leave memory unless refilled
+	spares           *spares
 	cachedBytes      int64
 	unsavedBytes     int64
 	savingBytes      int64
@@ -107,14 +109,16 @@ func open(e env.Env, o Options, t tuning) (*Engine, error) {
 		// Several tables must fit in the reserve while they are written again.
 		t.tableBytes = min(t.tableBytes, max(int(reserve/16), 1<<20))
 	}
-	return &Engine{
-		env: e, disk: d, tuning: t, cores: o.Cores, view: d.newView(),
+	engine := &Engine{
+		residents: new(residents), spares: new(spares), disk: d, tuning: t, cores: o.Cores, view: d.newView(),
 		shards: map[uint32]*Shard{}, destroying: map[uint32]int{}, sweeps: sweeps{ranges: map[string]sweepRange{}},
 		purges:     purges{elsewhere: true},
 		reclaims:   reclaims{dueAt: never},
 		fetches:    fetches{values: map[string][]byte{}},
 		sequential: sequentialBags{period: firstPeriod},
-	}, nil
+	}
+	engine.env = recallingEnv{e, engine}
+	return engine, nil
 }
 
 // Shard opens or makes one group's state. Nothing is stored before its first
@@ -163,6 +167,7 @@ func (e *Engine) Groups() ([]uint32, error) {
 
 // Destroy deletes a group's state. Its Shard is dead at once.
 func (e *Engine) Destroy(group uint32, done func(error)) {
+	e.recall()
 	if s := e.shards[group]; s != nil {
 		s.kill()
 	}
@@ -191,6 +196,7 @@ const upkeepTicks = 50
 
 // Tick builds and drops indexes, looks for damage, and keeps the cache within its budget.
 func (e *Engine) Tick() {
+	e.recall()
 	if e.cores != nil && e.ticks%upkeepTicks == 0 {
 		e.tuning.indexCores = min(max(e.cores()*3/4, leastIndexCores), maxIndexCores)
 	}
@@ -225,6 +231,7 @@ func (e *Engine) Close() error {
 		return nil
 	}
 	e.closed = true
+	e.recall()
 	return e.disk.close()
 }
 
@@ -257,19 +264,32 @@ func (e *Engine) refreshView() {
 // opening its tables costs several times as much as a small read, but each holds on to a block of every level.
 const mostIdleViews = 8
 
+// takeView returns a clone of the present view, for use off the loop.
+func (e *Engine) takeView() (v *view) {
+	last := len(e.idleViews) - 1
+	if last < 0 {
+		return e.view.clone()
+	}
+	v, e.idleViews = e.idleViews[last], e.idleViews[:last]
+	return v
+}
+
+// keepView takes such a clone back.
+func (e *Engine) keepView(v *view) {
+	if len(e.idleViews) < mostIdleViews {
+		e.idleViews = append(e.idleViews, v)
+	} else {
+		v.close()
+	}
+}
+
 // readOffLoop runs read on the disk as the loop sees it now, and then done,
 // unless the engine has failed.
 func (e *Engine) readOffLoop(read func(*view) error, done func()) {
-	var v *view
-	if last := len(e.idleViews) - 1; last >= 0 {
-		v, e.idleViews = e.idleViews[last], e.idleViews[:last]
-	} else {
-		v = e.view.clone()
-	}
-	original := e.view
+	v, original := e.takeView(), e.view
 	e.env.Go(func() { e.fail(read(v)) }, func() {
-		if e.view == original && len(e.idleViews) < mostIdleViews {
-			e.idleViews = append(e.idleViews, v)
+		if e.view == original {
+			e.keepView(v)
 		} else {
 			v.close()
 		}

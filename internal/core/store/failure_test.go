@@ -113,9 +113,10 @@ func TestFullDiskLosesNothingThatWasSaved(t *testing.T) {
 			}
 			return nil
 		}))
-		e, err := Open(&testEnv{fs: fs}, Options{Dir: "store", MemoryBytes: 1 << 20})
+		around := &testEnv{fs: fs}
+		e, err := Open(around, Options{Dir: "store", MemoryBytes: 1 << 20})
 		require.NoError(t, err)
-		r := &rig{tb: t, testEnv: e.env.(*testEnv), engine: e}
+		r := &rig{tb: t, testEnv: around, engine: e}
 		r.shard, err = e.Shard(1)
 		require.NoError(t, err)
 		r.fillResults(50, resultsPerJob)

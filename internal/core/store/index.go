@@ -118,6 +118,7 @@ func (b *bag) useIndex(fields indexed) *index {
 		b.dropIndex(b.idlest(fields, false))
 		x = &index{bag: b, fields: fields, since: e.env.Now()}
 		b.indexes, e.indexes = append(b.indexes, x), append(e.indexes, x)
+		b.shard().indexCount++
 		x.account()
 	}
 	x.lastUsed, x.used = e.env.Now(), true
@@ -162,15 +163,23 @@ func (b *bag) noteWaste(p *tuple.Pattern, w waste, start uint64) {
 	}
 	if values := indexed(p.Bound &^ 1); !b.index(values).built() && values != 0 && !p.MatchesUnbounded(w.sample) {
 		// Hashing costs little more than a scan, so it need not wait for a whole one.
-		b.useIndex(values).earn(wasted, min(2*b.live, t.smallBagTuples))
+		b.earnIndex(values, wasted, min(2*b.live, t.smallBagTuples))
 		return
 	}
 	for _, r := range p.LaterRanges() {
 		if !b.index(orderOf(r.Field)).built() && !r.Has(tuple.OrdinalAt(w.sample, r.Field)) {
-			b.useIndex(orderOf(r.Field)).earn(wasted, 2*b.live)
+			b.earnIndex(orderOf(r.Field), wasted, 2*b.live)
 			return
 		}
 	}
+}
+
+func (b *bag) earnIndex(fields indexed, wasted, enough uint64) {
+	b.shard().onLoop(func() {
+		if b.place != nil {
+			b.useIndex(fields).earn(wasted, enough)
+		}
+	})
 }
 
 // earn begins x once so much has been wasted. To take the place of another index, it must have wasted two
@@ -229,9 +238,14 @@ func (x *index) noteSearch() {
 // WantIndex keeps, or builds a piece at each tick, an index that OnIndexUsed has named on another replica.
 func (s *Shard) WantIndex(k BagKey, fields uint64) {
 	if b := s.liveBag(k); b != nil && !b.isSmall() {
-		if x := b.useIndex(indexed(fields)); !x.built() {
-			x.begin(b.head)
-		}
+		s.onLoop(func() {
+			if b.place == nil {
+				return
+			}
+			if x := b.useIndex(indexed(fields)); !x.built() {
+				x.begin(b.head)
+			}
+		})
 	}
 }
 
@@ -259,6 +273,7 @@ func (x *index) clear() {
 func (x *index) release() {
 	x.forgetContents()
 	x.released = true
+	x.bag.shard().indexCount--
 	x.bag.shard().recharge(&x.charge, 0, false)
 }
 

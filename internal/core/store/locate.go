@@ -9,7 +9,10 @@ const glanceBudget = 1024
 // may be behind, so false proves nothing. It takes what it costs from *budget.
 func (s *Shard) MayMatch(group uint32, k BagKey, p *tuple.Pattern, budget *int) bool {
 	other := s.engine.shards[group]
-	if other == nil || other.mayBeCold(k) {
+	if other == nil {
+		return true
+	}
+	if other.recall(); other.mayBeCold(k) {
 		return true
 	}
 	left, r := glanceBudget, &s.engine.glancer

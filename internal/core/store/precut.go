@@ -20,7 +20,7 @@ func (p *Precut) Tuples() []byte { return p.block.data }
 
 // Precut copies a mixed batch of count checked tuples of one signature into pieces. It may be called off the loop.
 func (s *Shard) Precut(count int, batch []byte) []Precut {
-	e := s.engine
+	e := s.owner
 	if len(batch) < e.tuning.blockBytes/2 {
 		return []Precut{{count, packed{data: bytes.Clone(batch)}}}
 	}

@@ -13,16 +13,18 @@ type Shard struct {
 	// It must not change the shard.
 	OnIndexUsed func(k BagKey, fields uint64)
 
-	engine   *Engine
-	home     home
-	header   []byte
-	appended uint64 // tuples and bulk records ever appended
-	spaces   map[uint64]*space
-	bags     map[BagKey]*bag // those in memory, some of them empty
-	recent   *bag            // the last one looked up in bags
+	// engine is the owner, or its stand-in while the shard is lent.
+	engine, owner *Engine
+	home          home
+	header        []byte
+	appended      uint64 // tuples and bulk records ever appended
+	spaces        map[uint64]*space
+	bags          map[BagKey]*bag // those in memory, some of them empty
+	recent        *bag            // the last one looked up in bags
 
-	dirty   []*bag
-	dropped []uint64 // spaces dropped since the last capture
+	indexCount int
+	dirty      []*bag
+	dropped    []uint64 // spaces dropped since the last capture
 
 	// batches are by space, and listsFreed allows new ones.
 	batches    map[uint64]*batches
@@ -45,7 +47,7 @@ type BagInfo struct {
 }
 
 func newShard(e *Engine, h home) *Shard {
-	return &Shard{engine: e, home: h, spaces: map[uint64]*space{}, bags: map[BagKey]*bag{}, batches: map[uint64]*batches{}}
+	return &Shard{engine: e, owner: e, home: h, spaces: map[uint64]*space{}, bags: map[BagKey]*bag{}, batches: map[uint64]*batches{}}
 }
 
 // encode returns the shard's stored value, with this header.
@@ -271,7 +273,7 @@ func (s *Shard) HasColdBags(space uint64) bool {
 func (s *Shard) admit(k BagKey, b *bag) {
 	// The caller's key may share a larger buffer, or one that it will reuse.
 	b.key, b.space, b.used = BagKey(strings.Clone(string(k))), s.space(k.Space()), true
-	b.place = s.engine.residents.PushBack(b)
+	s.engine.residents.add(b)
 	s.engine.admitted++
 	s.bags[b.key] = b
 	b.account()
@@ -292,7 +294,7 @@ func (s *Shard) forget(b *bag) {
 		s.engine.dirtyBags--
 	}
 	s.recharge(&b.charge, 0, false)
-	s.engine.residents.Remove(b.place)
+	s.engine.residents.remove(b)
 	delete(s.bags, b.key)
 	s.recent = nil
 	b.space.unlist(b)

@@ -2,6 +2,7 @@ package store
 
 // MeasureSpaces estimates, off the loop, the bytes that each space takes in the checkpoints of all shards.
 func (e *Engine) MeasureSpaces(done func(bytes map[uint64]uint64)) {
+	e.recall()
 	homes := map[uint64][]home{}
 	for _, shard := range e.shards {
 		for space := range shard.spaces {

@@ -42,7 +42,7 @@ type Exporter struct {
 // Export starts a snapshot of the last checkpoint that has ended. The exporter
 // keeps that state's files on disk until it is closed.
 func (s *Shard) Export() (*Exporter, error) {
-	e := s.engine
+	e := s.owner
 	record, found := e.get(groupKey(kindShard, s.home.group))
 	if err := e.Err(); err != nil {
 		return nil, err

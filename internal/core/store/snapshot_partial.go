@@ -184,7 +184,7 @@ func (x *Exporter) fail(err error) error {
 
 // ImportPartial is Import for a snapshot whose base is no later than the shard's last checkpoint.
 func (s *Shard) ImportPartial() (*Importer, error) {
-	im, err := s.engine.Import(s.home.group)
+	im, err := s.owner.Import(s.home.group)
 	if err != nil {
 		return im, err
 	}

@@ -23,7 +23,7 @@ func (e *Engine) mayReuse(blk *block) bool {
 }
 
 func (e *Engine) keepSpare(p *packed) {
-	s := &e.spares
+	s := e.spares
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.buffers) < e.tuning.spareBlocks {

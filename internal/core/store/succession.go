@@ -24,6 +24,7 @@ func (e *Engine) IndexesInUse(group uint32) (names []IndexName) {
 
 // IndexedTuples returns the sum of the sizes of these indexes' bags, which are an open replica's.
 func (e *Engine) IndexedTuples(group uint32, names []IndexName) (tuples uint64) {
+	e.recall()
 	for _, name := range names {
 		if b := e.shards[group].liveBag(name.Bag); b != nil {
 			tuples += b.live
@@ -38,6 +39,7 @@ func (e *Engine) PrepareIndexes(group uint32, names []IndexName) (ready bool) {
 	if s == nil {
 		return false
 	}
+	s.recall()
 	ready = true
 	for _, name := range names {
 		s.WantIndex(name.Bag, name.Fields)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
 
@@ -22,7 +23,11 @@ var workloads = []string{
 	"hot --mode take",
 	"wildcard",
 	"storm --mode open",
+	withSmallThresholds,
 }
+
+// With small thresholds, the nodes also apply followers' entries off the loop, and spill records beside checkpoints.
+const withSmallThresholds = "campaign --jobs 20000 --workers 16 --keyed --form work --kill-leader --restart-after 500ms"
 
 func TestNodesAndClientsHaveNoDataRace(t *testing.T) {
 	binary := filepath.Join(t.TempDir(), "shardline")
@@ -39,6 +44,9 @@ func TestNodesAndClientsHaveNoDataRace(t *testing.T) {
 			bench := exec.CommandContext(t.Context(), binary, append(strings.Fields(args), "--data", dir)...)
 			// The nodes inherit this, and each process that sees a race writes a file.
 			bench.Env = append(os.Environ(), "GORACE=log_path="+filepath.Join(dir, "race"))
+			if workload == withSmallThresholds {
+				bench.Env = append(bench.Env, threshold.Variable+"=1")
+			}
 			output, runErr := bench.CombinedOutput()
 			reports, err := filepath.Glob(filepath.Join(dir, "race.*"))
 			require.NoError(t, err)

@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/core/cluster"
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/node"
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -131,6 +132,7 @@ func (v *server) open(e env.Env) (world.Process, error) {
 		return nil, err
 	}
 	n.WatchEntries(v.checkSpans)
+	n.ApplyFollowersOffLoop(s.appliesOffLoop || threshold.Small && slices.Index(s.servers, v)%2 == 0)
 	v.countStats()
 	if id := n.Cluster().Self(); v.id != 0 && id != v.id {
 		s.counts["new identities"]++
@@ -151,6 +153,7 @@ func (v *server) countStats() {
 	v.s.counts["elections"] += int(stats.Elections)
 	v.s.counts["snapshots"] += int(stats.SnapshotsReceived)
 	v.s.counts["checkpoints"] += int(stats.Consensus.Checkpoints)
+	v.s.counts["entries off the loop"] += int(v.node.Stats().Shards.OffLoop)
 	v.node = nil
 }
 

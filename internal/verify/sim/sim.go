@@ -50,6 +50,8 @@ type simulation struct {
 	twins   []*server
 	clients []*client
 	counts  map[string]int
+	// appliesOffLoop has all nodes apply their followers' entries off the loop. With small thresholds, every other one does.
+	appliesOffLoop bool
 	// supports gives the cluster version of the program that a server runs next. Nil is the latest.
 	supports func(*server) uint32
 	// removedIDs are servers' former selves that the operator removed. A backup may hold one.

@@ -13,24 +13,25 @@ import (
 
 // MarkCold asks every replica to Fetch for an entry before applying it.
 func MarkCold(entry []byte) []byte {
-	if isCold(entry) {
+	if IsCold(entry) {
 		return entry
 	}
 	return slices.Insert(entry, 0, base.ColdMark)
 }
 
-func isCold(entry []byte) bool { return entry[0] == base.ColdMark }
+// IsCold reports whether an entry has that mark.
+func IsCold(entry []byte) bool { return entry[0] == base.ColdMark }
 
 // Fetch reports whether applying these entries now would hold the loop for the disk. If so, it
 // reads ahead off the loop, and then calls ready.
 func (m *Machine) Fetch(entries [][]byte, ready func()) bool {
-	if !slices.ContainsFunc(entries, isCold) {
+	if !slices.ContainsFunc(entries, IsCold) {
 		return false
 	}
 	needs := m.store.Needs()
 	var c command.Logged
 	for _, entry := range entries {
-		for _, rest := base.SplitEntry(entry); isCold(entry) && len(rest) > 0; {
+		for _, rest := base.SplitEntry(entry); IsCold(entry) && len(rest) > 0; {
 			rest = m.decodeOver(&c, rest)
 			m.addNeeds(&needs, &c)
 		}

@@ -2,6 +2,7 @@ package scanview
 
 import (
 	"encoding/binary"
+	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
@@ -30,7 +31,7 @@ func partKey(serial, index uint64) string {
 
 // Load returns the views of a shard's last checkpoint.
 func Load(from *store.Shard, copyMatch CopyMatch) *Set {
-	s := &Set{store: from, copyMatch: copyMatch, account: new(int), byName: map[command.ViewName]*View{}, byFiling: map[store.BagKey][]*View{}}
+	s := &Set{store: from, copyMatch: copyMatch, account: new(atomic.Int64), byName: map[command.ViewName]*View{}, byFiling: map[store.BagKey][]*View{}}
 	var v *View
 	from.Records(noSpace, keyPrefix, func(key string, value []byte) {
 		var p part

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
@@ -14,8 +15,8 @@ import (
 type Set struct {
 	store     *store.Shard
 	copyMatch CopyMatch
-	// account has the views' memory added to it.
-	account *int
+	// account has the views' memory added to it, off the loop too.
+	account *atomic.Int64
 
 	byName   map[command.ViewName]*View
 	byFiling map[store.BagKey][]*View
@@ -29,10 +30,10 @@ type Set struct {
 type CopyMatch func(bag store.BagKey, seq uint64, match []byte, page *command.Outcome)
 
 // ChargeTo moves the views' memory, now and later, to an account that several sets may share.
-func (s *Set) ChargeTo(account *int) {
+func (s *Set) ChargeTo(account *atomic.Int64) {
 	for _, v := range s.byName {
-		*s.account -= v.bytes
-		*account += v.bytes
+		s.account.Add(-int64(v.bytes))
+		account.Add(int64(v.bytes))
 	}
 	s.account = account
 }

@@ -65,7 +65,7 @@ func (v *View) HasCopies() bool { return v.kept != nil }
 
 func (v *View) charge(bytes int) {
 	v.bytes += bytes
-	*v.set.account += bytes
+	v.set.account.Add(int64(bytes))
 }
 
 func (v *View) admits(bag store.BagKey) bool {

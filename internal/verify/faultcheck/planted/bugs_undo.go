@@ -20,7 +20,7 @@ var undoBugs = []Bug{
 	},
 	{
 		Name:  "undo-returns-what-was-kept",
-		edits: []edit{{machineDir + "requests/undo.go", "st.restore(c.Space, &record.Outcome, c.Kept)", "st.restore(c.Space, &record.Outcome, 0)"}},
+		edits: []edit{{machineDir + "requests/undo.go", "st.restore(c.Space, &st.inRows(record).Outcome, c.Kept)", "st.restore(c.Space, &st.inRows(record).Outcome, 0)"}},
 		test:  inAbandonedTakes,
 	},
 	{

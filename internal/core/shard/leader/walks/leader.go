@@ -3,6 +3,8 @@
 package walks
 
 import (
+	"sync/atomic"
+
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/shard/machine"
@@ -22,7 +24,7 @@ type Leader struct {
 // Host is what the replicas of one node share. Its zero value is ready.
 type Host struct {
 	// viewBytes is the memory of the replicas' views.
-	viewBytes int
+	viewBytes atomic.Int64
 }
 
 // Charge counts a replica's views towards the node's bound.

@@ -91,7 +91,7 @@ func (l *Leader) Stop() {
 		}
 	}
 	for _, bytes := range l.views.dropping {
-		l.host.viewBytes += bytes
+		l.host.viewBytes.Add(int64(bytes))
 	}
 }
 
@@ -139,7 +139,7 @@ func (l *Leader) admitView(name command.ViewName) *view {
 
 func (v *view) charge(bytes int) {
 	v.cursorBytes += bytes
-	v.host.viewBytes += bytes
+	v.host.viewBytes.Add(int64(bytes))
 }
 
 func (v *view) isServed() bool { return len(v.unserved) == 0 && !v.isInherited }
@@ -166,7 +166,7 @@ func (l *Leader) dropView(v *view) {
 		l.Machine.Views.Drop(v.Name)
 		return
 	}
-	l.host.viewBytes -= v.Bytes()
+	l.host.viewBytes.Add(-int64(v.Bytes()))
 	l.views.dropping = append(l.views.dropping, v.Bytes())
 	l.ProposeOwn(&command.DropView{Name: v.Name})
 }
@@ -179,7 +179,7 @@ func (l *Leader) forgetView(v *view) {
 }
 
 func (l *Leader) viewDropped(c *kernel.Call, _ command.Outcome) {
-	l.host.viewBytes += l.views.dropping[0]
+	l.host.viewBytes.Add(int64(l.views.dropping[0]))
 	l.views.dropping = kernel.DropFirst(l.views.dropping)
 	if v := l.views.byName[c.Command.(*command.DropView).Name]; v != nil { // A page has used it again, without an entry.
 		l.forgetView(v)
@@ -255,9 +255,9 @@ func (l *Leader) surplusView() *view {
 
 // limitViews keeps the node's views within their bound.
 func (l *Leader) limitViews() {
-	if l.host.viewBytes > l.viewRoom() {
+	if int(l.host.viewBytes.Load()) > l.viewRoom() {
 		l.dropViews((*view).isServed)
-		for l.host.viewBytes > l.viewRoom()+l.viewRoom()/2 {
+		for int(l.host.viewBytes.Load()) > l.viewRoom()+l.viewRoom()/2 {
 			v := l.viewToDrop()
 			if v == nil {
 				return
@@ -303,7 +303,7 @@ func (l *Leader) HoldsMove(c *kernel.Call) bool {
 
 // makesRoomForCopies drops the views in a move's way that it should not wait for, and reports whether it may go on.
 func (l *Leader) makesRoomForCopies(move *kernel.Call) bool {
-	for l.host.viewBytes > l.viewRoom() && l.isCopiedByAView(move) {
+	for int(l.host.viewBytes.Load()) > l.viewRoom() && l.isCopiedByAView(move) {
 		switch v, surplus := l.viewToDrop(), l.surplusView(); {
 		case v == nil:
 			return true
