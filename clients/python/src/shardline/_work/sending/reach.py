@@ -33,6 +33,7 @@ from .program import (
     namespace_of,
     with_packages,
 )
+from .text import compile_again
 from .traps import Absence, Listing, Trap, absence_of
 
 IN_SETUP = "in the function, or in setup="
@@ -206,7 +207,7 @@ class Reach(Digester):
             self.facts = None
             package = name if source.path.endswith("__init__.py") else name.rpartition(".")[0]
             try:
-                code = compile(source.text, source.path, "exec", dont_inherit=True)
+                code = compile_again(source.text)
             except SyntaxError:  # The function's own import will say so.
                 return
             self.codes.add((code, ""))

@@ -19,6 +19,7 @@ from urllib.request import url2pathname
 from . import changes, objects
 from .digests import Digester, is_constant
 from .program import MAIN, Namespace, Program, namespace_of, read_file
+from .text import compile_again
 
 Sample = tuple[list[str], bytes]
 """Some of a module's variables, and a digest of its text and their values."""
@@ -88,14 +89,14 @@ def _plain_texts(program: Program) -> dict[str, str]:
 def _is_plain(text: str) -> bool:
     """Return whether a module's top calls nothing."""
     try:
-        return not _calls(ast.parse(text))
+        return not _calls(compile_again(text, ast.PyCF_ONLY_AST))
     except SyntaxError:  # It is being edited.
         return False
 
 
 @lru_cache(1024)
 def _set_by_functions(text: str) -> set[str]:
-    nodes = ast.walk(ast.parse(text))
+    nodes = ast.walk(compile_again(text, ast.PyCF_ONLY_AST))
     return {name for node in nodes if isinstance(node, ast.Global) for name in node.names}
 
 

@@ -5,6 +5,7 @@ from __future__ import annotations
 import sys
 from typing import Any
 
+from . import receiver
 from .objects import Reduced
 
 
@@ -22,7 +23,7 @@ def reduce(value: Any, storages: dict[object, Any], arrays: dict[int, Any]) -> R
         if (array.ctypes.data, array.nbytes) == (memory.data_ptr(), memory.nbytes()):
             return _storage_of, (array, value.dtype)
     first = storages.setdefault((memory._cdata, value.dtype), value)
-    return None if first is value else (_same, (first,))
+    return None if first is value else (receiver.first, (first,))
 
 
 def _with_gradient(made: Reduced, gradient: object) -> object:
@@ -33,7 +34,3 @@ def _with_gradient(made: Reduced, gradient: object) -> object:
 def _storage_of(array: Any, dtype: object) -> object:
     torch = __import__("torch")
     return torch.from_numpy(array.ravel("K").view("uint8")).view(dtype)._typed_storage()
-
-
-def _same(storage: object) -> object:
-    return storage
