@@ -1328,15 +1328,48 @@ PROGRAMS = {
         WEIGHTS = read_weights()
         def compute(n): return int(numpy.sum(WEIGHTS))
     """,
-    "a library's function that sets something in its argument": """
-        # LIBRARY
-        class Graph(list): pass
-        def set_weights(graph, weights): graph.extend(weights)
-        # SCRIPT
-        import library
-        library.set_weights(graph := library.Graph(), [1, 2])
-        def compute(n): return graph
-    """,
+    **{
+        f"a setter that {way}": f"""
+            # LIBRARY
+            class Options:
+                bits = 1024
+                def resize(self, bits): self.bits = bits
+            options = Options()
+            def _keep(given): options.bits = given.bits
+            def set_defaults(given, bits): given.resize(bits); _keep(given)
+            def set_bits(given, bits): given.resize(bits)
+            # SCRIPT
+            import library
+            {call}
+            def compute(n): return library.options.bits
+        """
+        for way, call in [
+            ("keeps its argument's value", "library.set_defaults(library.Options(), 9)"),
+            ("is given its library's own object", "library.set_bits(library.options, 9)"),
+        ]
+    },
+    **{
+        f"a parameter that {way}": f"""
+            # LIBRARY
+            class Options:
+                bits = 1024
+                def set_bits(self, bits): self.bits = bits
+            options, limit = Options(), 5
+            # SCRIPT
+            import library
+            from library import options
+            def configure(library, options): {statement}
+            configure(library, options)
+            def compute(n): return library.options.bits, hasattr(library, "limit")
+        """
+        for way, statement in [
+            ("holds a library's object", "options.bits = 9"),
+            ("has a setter", "options.set_bits(9)"),
+            ("leads to a setter", "library.options.set_bits(9)"),
+            ("loses a variable", "del library.limit"),
+            ("is given to setattr", "setattr(options, 'BITS'.lower(), 9)"),
+        ]
+    },
     "a variable that only data names": """
         import pandas
         frame, CUTOFF, QUERIES = pandas.DataFrame({"a": [1, 7]}), 5, {"small": "a < @CUTOFF"}

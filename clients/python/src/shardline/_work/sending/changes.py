@@ -81,7 +81,6 @@ class Changes:
             for each in texts
             for statement in each.statements
             if (place := self._resolve(name, statement.names))
-            and (not statement.is_local or self._may_hold_module(name, statement.names[0], place))
         ]
         foreign = [each for each in self._all if each.place[0] not in program.own]
         self.seeds = [each for each in foreign if each.name == "random.seed"]
@@ -90,7 +89,7 @@ class Changes:
         self.setters = [e for e in changes if e.statement.action == "call" and _is_setter(e)]
 
     def _resolve(self, module: str, names: tuple[str, ...]) -> Place:
-        """Return the target within its innermost module, or nothing for a local variable."""
+        """Return the target within its innermost module. A local counts as its global namesake."""
         first, *rest = names
         value = self._program.own[module].get(first, MISSING)
         if is_module(value):
@@ -110,11 +109,6 @@ class Changes:
             joined = f"{home}.{path.pop(0)}"
             home = joined if joined in sys.modules else namespace_of(inner).get("__name__", "")
         return (home, *path) if path else ()
-
-    def _may_hold_module(self, module: str, local: str, target: Place) -> bool:
-        """A local variable is taken for the module of its name only if that has the target."""
-        value = self._program.own[module].get(local, sys.modules.get(local))
-        return is_module(value) and value_at(target) is not MISSING
 
     def affects(self, change: Change, packages: Iterable[str]) -> bool:
         """Return whether code that uses these packages may meet a change."""
@@ -203,25 +197,13 @@ def _is_setter(change: Change) -> bool:
     name = change.place[-1]
     if _OTHER_SETTERS.fullmatch(change.name) or name == "setattr":
         return True
-    called = value_at(change.place)
     if _SETTER.fullmatch(name):
-        if name.startswith(("set_", "add_")) and _changes_its_argument(called):
+        # A call of what a module lacks is one of a local variable that has the module's name.
+        if not hasattr(sys.modules.get(change.place[0]), change.place[1]):
             return False
         is_known = change.package in KNOWN_LIBRARIES - sys.stdlib_module_names
         # Their other functions with such names change their arguments.
         return not is_known or name.lower().startswith(("register", "logto"))
+    called = value_at(change.place)
     called = called.__func__ if type(called) is MethodType else called
     return type(called) is FunctionType and bool(uses_of(called.__code__).assigned)
-
-
-def _changes_its_argument(function: object) -> bool:
-    """Return whether a function works on an object that it is given, and has no state to keep."""
-    while "__wrapped__" in namespace_of(function):
-        function = vars(function)["__wrapped__"]
-    if type(function) is not FunctionType or function.__code__.co_argcount < 2:
-        return False
-    uses, first = uses_of(function.__code__), function.__code__.co_varnames[0]
-    attributes = {name for owner, name in uses.attributes if owner == first} - {*dir(str), *dir({})}
-    held = [function.__globals__.get(name) for name in uses.variables]
-    is_stateless = not uses.assigned and all(e is None or callable(e) or is_module(e) for e in held)
-    return first not in ("self", "cls") and bool(attributes) and is_stateless

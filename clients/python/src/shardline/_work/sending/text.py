@@ -39,8 +39,6 @@ class Statement(NamedTuple):
     """The name of the function around the statement, if there is one."""
     line: int
     """Its first line, or that of a loop around it."""
-    is_local: bool
-    """Whether it starts with a parameter or a local variable."""
 
 
 class Text:
@@ -56,18 +54,17 @@ class Text:
         self.aliases: dict[str, str] = {}
         # For each function, and "" for the rest: the names that it has, and their first lines.
         self.mentions: dict[str, list[tuple[str, int]]] = defaultdict(list)
-        unread: list[tuple[ast.AST, str, int, set[str]]] = [(self._tree, "", 0, set())]
+        unread: list[tuple[ast.AST, str, int]] = [(self._tree, "", 0)]
         while unread:
-            node, function, loop, local = unread.pop()
+            node, function, loop = unread.pop()
             line = loop or getattr(node, "lineno", 0)
             self._note_names(node, function, line)
-            for action, names in _changes(node):
-                self.statements.append(Statement(action, names, function, line, names[0] in local))
+            self.statements += (Statement(*each, function, line) for each in _changes(node))
             if isinstance(node, (ast.For, ast.AsyncFor, ast.While)):
                 loop = line
             if isinstance(node, _FUNCTIONS):
-                function, local = node.name, local | _local_names(node)
-            unread += [(child, function, loop, local) for child in ast.iter_child_nodes(node)]
+                function = node.name
+            unread += [(child, function, loop) for child in ast.iter_child_nodes(node)]
 
     def _note_names(self, node: ast.AST, function: str, line: int) -> None:
         match node:
@@ -104,15 +101,6 @@ def compile_again(source: str, flags: int = 0) -> Any:
 @lru_cache(4096)
 def read(source: str) -> Text:
     return Text(source)
-
-
-def _local_names(function: ast.FunctionDef | ast.AsyncFunctionDef) -> set[str]:
-    """Return its parameters and the variables that it assigns, but none that it imports."""
-    nodes = [e for part in (function.args, *function.body) for e in _outside_scopes(part)]
-    names = {e.id for e in nodes if isinstance(e, ast.Name) and isinstance(e.ctx, ast.Store)}
-    names |= {e.arg for e in nodes if isinstance(e, ast.arg)}
-    names -= {e.asname or e.name.partition(".")[0] for e in nodes if isinstance(e, ast.alias)}
-    return names.difference(*(e.names for e in nodes if isinstance(e, ast.Global)))
 
 
 def _asks_for_main(node: ast.AST) -> bool:
