@@ -1428,6 +1428,17 @@ PROGRAMS = {
             ways = copy.deepcopy, copy.copy, lambda each: each.copy()
             return [list(way(each)) for way in ways for each in SETS]
     """,
+    "copies of copies of sets": """
+        import copy, itertools
+        SETS = [set(map(str, range(n))) for n in (4, 18, 70, 300)]
+        SETS[-1] -= set(map(str, range(40)))
+        def shrunk(each):
+            (each := each.copy()).remove(min(each))
+            return each
+        def compute(n):
+            ways = itertools.product((copy.deepcopy, copy.copy, shrunk), repeat=3)
+            return [list(a(b(c(each)))) for a, b, c in ways for each in SETS]
+    """,
     "popping a set": """
         TODO = {f"k{n}" for n in range(100_000)}
         def compute(n):
@@ -1481,6 +1492,54 @@ PROGRAMS = {
             context.compound = "CCO"
             open("log", "w").close(), logging.error("")
             return open("log").read()
+    """,
+    **{
+        f"a log's {hook} whose state a job changes": f"""
+            import functools, logging
+            class Context:
+                def __init__(self): self.fields = {{"compound": "none"}}
+                def add(self, record): return vars(record).update(self.fields) or record
+                def format(self, record): return self.fields["compound"]
+                def make(self, *arguments): return self.add(logging.LogRecord(*arguments))
+                def note(self, name): self.fields["compound"] = name
+            def closure(compound="none"):
+                def note(name): nonlocal compound; compound = name
+                return note, lambda record: vars(record).update(compound=compound) or True
+            context, handler = Context(), logging.FileHandler("log")
+            logging.basicConfig(handlers=[handler], format="%(compound)s")
+            note = context.note
+            {code}
+            def compute(n):
+                note("CCO"), open("log", "w").close(), logging.error("")
+                return open("log").read()
+        """
+        for hook, code in [
+            ("bound method", "handler.addFilter(context.add)"),
+            ("closure", "note, add = closure(); logging.root.addFilter(add)"),
+            (
+                "table",
+                "handler.addFilter(context.add); note = functools.partial("
+                "context.fields.__setitem__, 'compound')",
+            ),
+            ("formatter", "handler.setFormatter(context)"),
+            ("record factory", "logging.setLogRecordFactory(context.make)"),
+        ]
+    },
+    "a log filter that the program changes between calls": """
+        import logging
+        class Context:
+            def filter(self, record): record.msg = f"{RUN} {self.compound}"; return True
+        context, RUN, context.compound = Context(), 1, "CCO"
+        logging.root.addFilter(context), logging.basicConfig(filename="log", format="%(message)s")
+        def compute(n):
+            open("log", "w").close(), logging.error("")
+            return open("log").read()
+        # WORK
+        import sys
+        with _space.executor(processes=1) as pool:
+            for run, context.compound in (1, "CCO"), (1, "CCN"), (2, "CCN"):
+                sys.modules[Context.__module__].RUN = run
+                assert pool.submit(compute, 0).result() == f"{run} {context.compound}\\n"
     """,
     **{
         f"a log filter with a lock, {use}": f"""

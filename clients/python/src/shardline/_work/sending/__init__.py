@@ -12,13 +12,15 @@ the constants get the program's values, and the others are compared with the pro
 | `bytecode` | both | Finds what a function's code refers to. |
 | `reach` | the program | Follows that to the variables and the libraries that it may use. |
 | `changes` | the program | Finds the changes to libraries that no child would repeat. |
-| `parcel` | the program | Pickles a value, with a manifest of all that it needs. |
+| `parcel` | the program | Holds a value's pickle, with a manifest of all that it needs. |
+| `pickler`, `definitions` | the program | Make that pickle. |
 | `objects`, `exceptions`, `tensors` | both | Mend or refuse what plain pickling would get wrong. |
 | `sets` | both | Keeps the program's order in the copy of a set. |
 | `traps` | a child | Stands in for the variables that are not copied. |
 | `digests` | both | Sum up a value, so that two processes can compare it. |
 | `caches` | both | Reads the entries of cached functions. |
 | `settings` | both | Carries the known settings of libraries. |
+| `log_hooks` | both | Keeps a log filter and a job's variables one object. |
 | `importer` | a child | Makes the program's modules, which start empty. |
 | `reruns` | both | Says which of them may run again for a library, and checks the result. |
 | `receiver` | a child | Opens parcels, and compares the variables of libraries. |

@@ -293,10 +293,11 @@ def absolute(name: str, package: str | None) -> str:
 
 def namespace_of(value: object) -> Any:
     """Return the attributes that an object has itself. This makes no lazy module load."""
-    with suppress(AttributeError, TypeError):
-        base: Any = type if issubclass(type(value), type) else object
+    base: Any = type if issubclass(type(value), type) else object
+    try:
         return base.__getattribute__(value, "__dict__")
-    return {}
+    except (AttributeError, TypeError):
+        return {}
 
 
 def is_module(value: object) -> bool:

@@ -14,6 +14,7 @@ import re
 import sys
 from collections.abc import Callable, Iterator, Mapping
 from functools import lru_cache, partial
+from itertools import compress
 from types import CodeType, FunctionType, MethodType
 from typing import Any, NamedTuple
 
@@ -45,6 +46,7 @@ _READS_MODULES = {"__dict__", "attrgetter", "dir", "getattr", "getmembers", "has
 _READS_GLOBALS = {"eval", "exec", "globals"}
 _UNPICKLERS = {"cloudpickle", "dill", "joblib", "pickle", "torch"}
 _OF_NOTEBOOK = re.compile(r"_i*\d*|_+|_[dio]h|In|Out|exit|get_ipython|open|quit")
+_FLAGS = {type(None), bool}
 _TABLES = dict, list, set, frozenset
 _MOST_MEMBERS_OF_A_DEFAULT = 1000
 # A child's modules have their own.
@@ -422,7 +424,8 @@ class Reach(Digester):
             self.listed.add(module)
             namespace = self.program.own[module]
             variables = namespace.copy()
-            flags: Namespace = {k: v for k, v in variables.items() if v is None or type(v) is bool}
+            are_flags = map(_FLAGS.__contains__, map(type, variables.values()))
+            flags = dict(compress(variables.items(), are_flags))
             self.namespaces[module] = _users_names(tuple(variables)), flags
             if self.uses_libraries and not self.is_setup:
                 self.depend_on(partial(_is_as_listed, namespace, list(variables), flags))

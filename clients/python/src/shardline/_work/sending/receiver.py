@@ -267,6 +267,10 @@ def first(value: object, *_: object) -> object:
     return value
 
 
+def last(*values: object) -> object:
+    return values[-1]
+
+
 def module(name: str) -> object:
     return program.module_named(name)
 

@@ -1,4 +1,9 @@
-"""Copies of sets that keep the program's order, although each process hashes differently."""
+"""Copies of sets that keep the program's order, although each process hashes differently.
+
+A real set's order follows from its members' hashes, and no child can be given the program's. So a
+copy is a subclass that has the order and those hashes, from which Python's own set tells the order
+of any further copy. What an operator or `set()` makes of it is a real set in the child's order.
+"""
 
 from __future__ import annotations
 
@@ -7,6 +12,7 @@ import sys
 from array import array
 from collections.abc import Callable, Iterator
 from functools import lru_cache
+from itertools import compress
 from operator import methodcaller
 from types import CodeType, FrameType
 from typing import Any
@@ -53,7 +59,7 @@ class _Copy:
         made = base.__new__(cls, *members)
         made._order, made._popped, made._may_have_grown = None, 0, False
         # A set without a holder may take any order once it has grown.
-        made._holder, made._orders_of_copies = "", (None, None)
+        made._holder, made._hashes, made._is_copied_alike = "", array("q"), False
         return made
 
     def _in_order(self: Any) -> list[object] | None:
@@ -90,21 +96,50 @@ class _Copy:
         text = members if isinstance(self, set) else f"frozenset({members})"
         return text if members != "{}" else f"{type(self).__name__}()"
 
-    def _copied(self: Any, way: int, convert: Callable[[object], object] | None = None) -> Any:
-        """Return a copy in the order that the program's own copy has."""
-        members, order = members_of(self), self._orders_of_copies[way]
-        if order and self._order and len(members) == len(self._order) and self._in_order():
-            members = list(map(members.__getitem__, array("I", order)))
-        members = list(map(convert, members) if convert else members)
+    def _copied(self: Any, convert: Callable[[object], object] | None = None) -> Any:
+        """Return a copy in the order that the program's own has. convert makes it a deep one."""
+        if (members := self._in_order()) is None:
+            members = list(_natively(self))
+            return type(self).__bases__[-1](map(convert, members) if convert else members)
+        hashes, is_alike = _hashes_of(self), True
+        if convert or not self._is_copied_alike or len(members) < len(self._order):
+            keys = list(map(_Key, hashes))
+            # A shallow copy makes room for all members first, as a set of a dict's keys does.
+            table = set(keys if convert else dict.fromkeys(keys))
+            by_key = dict(zip(map(id, keys), members, strict=True))
+            members = list(map(by_key.__getitem__, map(id, table)))
+            hashes, is_alike = array("q", table), _is_copied_alike(table)
+        members = list(map(convert, members)) if convert else members
         made = type(self)(members)
-        made._order = members
+        made._order, made._hashes, made._is_copied_alike = members, hashes, is_alike
         return made
 
     def copy(self) -> Any:
-        return self._copied(0) if isinstance(self, set) else self
+        return self._copied() if isinstance(self, set) else self
 
     def __deepcopy__(self, memo: dict[int, object]) -> Any:
-        return self._copied(1, lambda each: copy.deepcopy(each, memo))
+        return self._copied(lambda each: copy.deepcopy(each, memo))
+
+
+class _Key(int):
+    """Takes the place in a table that a member with this hash has in the program."""
+
+    __slots__ = ()
+    __hash__, __eq__ = int.__index__, object.__eq__
+
+
+def _hashes_of(value: Any) -> Any:
+    """Return the program's hashes of the members, in their order."""
+    if not isinstance(value, _Copy) or value._in_order() is None:
+        return array("q", map(hash, _natively(value)))
+    copied: Any = value
+    if len(copied) == len(copied._order):
+        return copied._hashes
+    return array("q", compress(copied._hashes, map(copied.__contains__, copied._order)))
+
+
+def _is_copied_alike(value: Any) -> bool:
+    return list(map(id, members_of(value.copy()))) == list(map(id, members_of(value)))
 
 
 def _ignores_order(caller: FrameType) -> bool:
@@ -137,7 +172,9 @@ def _growing(name: str) -> Callable[..., object]:
     return grow
 
 
-_STATE = {"__slots__": ("_order", "_popped", "_may_have_grown", "_holder", "_orders_of_copies")}
+_STATE = {
+    "__slots__": ("_order", "_popped", "_may_have_grown", "_holder", "_hashes", "_is_copied_alike")
+}
 _GROWING = "add", "update", "symmetric_difference_update", "__ior__", "__ixor__"
 _METHODS = {"pop": _pop} | {name: _growing(name) for name in _GROWING}
 _Set: Any = _LikeItsBase("set", (_Copy, set), _STATE | _METHODS)
@@ -167,19 +204,13 @@ def reduce(value: Any, holder: str) -> tuple[Any, ...]:
     """A member may refer to its set, so a set is made before its members."""
     members = members_of(value)
     given = None if isinstance(value, set) else members
-    return make, (given,), (members, holder, _orders_of_copies(value, members)), None, None, fill
-
-
-def _orders_of_copies(value: Any, members: list[object]) -> tuple[bytes | None, ...]:
-    """Return where `copy` and `deepcopy` put the members, if that is elsewhere."""
-    if isinstance(value, _Copy):
-        return None, None
-    ids = list(map(id, members))
-    positions = dict(zip(ids, range(len(ids)), strict=True))
-    orders = (list(map(id, each)) for each in (value.copy(), set(members)))
-    return tuple(
-        None if each == ids else array("I", map(positions.__getitem__, each)).tobytes()
-        for each in orders
+    return (
+        make,
+        (given,),
+        (members, holder, _hashes_of(value), _is_copied_alike(value)),
+        None,
+        None,
+        fill,
     )
 
 
@@ -189,7 +220,7 @@ def make(members: list[object] | None) -> object:
     return _Set() if members is None else _Frozen(members)
 
 
-def fill(made: Any, state: tuple[list[object], str, object]) -> None:
-    made._order, made._holder, made._orders_of_copies = state
+def fill(made: Any, state: tuple[list[object], str, object, bool]) -> None:
+    made._order, made._holder, made._hashes, made._is_copied_alike = state
     if isinstance(made, set):
         set.update(made, state[0])

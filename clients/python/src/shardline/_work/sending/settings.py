@@ -47,11 +47,14 @@ _PAIRS = {
         ("is_anomaly_enabled", "set_anomaly_enabled"),
     ],
 }
+RECORD_FACTORY = "logging.setLogRecordFactory"
 _LOCALE_CATEGORIES = "LC_CTYPE", "LC_COLLATE", "LC_TIME", "LC_MONETARY", "LC_MESSAGES", "LC_NUMERIC"
 
 _pandas_options: dict[str, Any] = {}
+# The warning filters that were last read, and what is sent for them.
+_filters: tuple[list[Any], list[Any]] = [], []
 # In a child, the handlers that each logger has got from the program.
-_given_handlers: dict[str, list[Any]] = {}
+given_handlers: dict[str, list[Any]] = {}
 
 
 def of_libraries() -> dict[str, object]:
@@ -212,11 +215,18 @@ def _full_name(kind: type) -> str:
 
 
 def _get_filters(warnings: Any) -> list[tuple[Any, ...]]:
-    return [
-        (action, text, _full_name(kind), module, line)
-        for action, text, kinds, module, line in warnings.filters
-        for kind in (kinds if isinstance(kinds, tuple) else [kinds])
-    ]
+    """Every `submit` asks, and they seldom change."""
+    global _filters
+    if (now := warnings.filters[:]) != _filters[0]:
+        _filters = (
+            now,
+            [
+                (action, text, _full_name(kind), module, line)
+                for action, text, kinds, module, line in now
+                for kind in (kinds if isinstance(kinds, tuple) else [kinds])
+            ],
+        )
+    return _filters[1]
 
 
 def _set_filters(warnings: Any, value: list[tuple[Any, ...]]) -> None:
@@ -250,33 +260,16 @@ def _set_logging(logging: Any, value: Any) -> None:
     logging.disable(value[0])
     for each in value[1].items():
         logging.addLevelName(*each)
-    chosen = dict.fromkeys(_given_handlers, ((0, True, False, []), [])) | value[2]
+    chosen = dict.fromkeys(given_handlers, ((0, True, False, []), [])) | value[2]
     for name, ((level, propagates, is_disabled, filters), handlers) in chosen.items():
         logger = logging.getLogger(name)
         logger.propagate, logger.disabled, logger.filters = propagates, is_disabled, filters[:]
         logger.setLevel(level)
-        for each in _given_handlers.pop(name, ()):
+        for each in given_handlers.pop(name, ()):
             logger.removeHandler(each)
             each.close()
-        _given_handlers[name] = [] if logger.handlers else [_handler(logging, *e) for e in handlers]
-        logger.handlers += _given_handlers[name]
-
-
-def spots_of_filter(value: object) -> Iterator[tuple[str, int | None, int]]:
-    """Yield the logger, the handler if any, and the position of each use of a log filter."""
-    known: Any = _get_logging(sys.modules["logging"]) if "logging" in sys.modules else (0, 0, {})
-    for name, (own, handlers) in known[2].items():
-        for number, facts in (None, own), *enumerate(handlers):
-            yield from ((name, number, at) for at, each in enumerate(facts[-1]) if each is value)
-
-
-def put_filter(value: object, name: str, number: int | None, position: int) -> None:
-    """Have the log use the function's own copy of a filter, which a job may change."""
-    logger = import_module("logging").getLogger(name)
-    owners = [logger] if number is None else _given_handlers.get(name, [])[number : number + 1]
-    for owner in owners:
-        if type(value).__qualname__ in (type(e).__qualname__ for e in owner.filters[position:][:1]):
-            owner.filters[position] = value
+        given_handlers[name] = [] if logger.handlers else [_handler(logging, *e) for e in handlers]
+        logger.handlers += given_handlers[name]
 
 
 def with_log_hooks(known: dict[str, Any], replace: Callable[[object], object]) -> dict[str, Any]:
@@ -289,8 +282,7 @@ def with_log_hooks(known: dict[str, Any], replace: Callable[[object], object]) -
 
     *rest, loggers = known["logging"]
     loggers = {k: (replaced(own), list(map(replaced, hs))) for k, (own, hs) in loggers.items()}
-    factory = "logging.setLogRecordFactory"
-    return known | {"logging": (*rest, loggers), factory: replace(known[factory])}
+    return known | {"logging": (*rest, loggers), RECORD_FACTORY: replace(known[RECORD_FACTORY])}
 
 
 def refuse_record(refusal: str, *_: object, **__: object) -> None:
