@@ -4,7 +4,7 @@ A child [runs none of the program's statements](../python/nothing-runs-twice.md)
 
 - The program has changed a library's state by a call that is not taken for a setter: one with another name in native code, a method of an object that a call returned, or one whose result the program uses.
 - It names a library outside the function, and that library changes another as it is imported.
-- The job makes a set of texts, or finds one inside a list, or calls a text's `__hash__`, and depends on the order or the number that the program would get.
+- The job makes a set of texts, [also from a copied one](../python/copied-sets.md), or calls a text's `__hash__`, and depends on the order or the number that the program would get.
 - A function has called `random.seed` before `import shardline`. That module keeps no record of it.
 - The program has patched a library's function under a computed name, and the sent code does not name that function.
 

@@ -21,7 +21,7 @@ Release 0.6 (8aa5356f) and 21775904 took turns on 32 cores that ran nothing else
 | `load` of 50,000 rows, ms | 164; 141; 155 | 160; 130; 172 |
 | `export` of 50,000 rows, ms | 77; 69; 89 | 81; 80; 92 |
 
-Only the first pair had a like host. In it, plain operations were 6% slower, Python's `work` 3% slower, and Go's loop 25% faster. A future's round trip was slower in every pair, and the rule for sending functions is the likely cause. None of this is settled, so it needs a quiet host.
+Only the first pair had a like host. In it, plain operations were 6% slower, Python's `work` 3% slower, and Go's loop 25% faster. A future's round trip was slower in every pair, and the rule for sending functions is the likely cause. None of this is settled, so it needs a quiet host. [On one](../python/traps.md#on-a-quiet-machine), later, futures were as fast as in 0.6.
 
 **Not timed:** the rate of scripts and of a lone Python slot, whose rows ran out of time on both sides, and the fixes after 21775904. Those include a copy of each job's tuple in Go's `Work`, the permits of rates, and the charge of a batch for its notes.
 
