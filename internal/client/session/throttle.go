@@ -60,9 +60,10 @@ type burstWatch struct {
 	askedOn *connection
 }
 
-// waitingTake gets a value on turn once it counts as under way.
+// waitingTake has its turn closed once it counts as under way.
 type waitingTake struct {
-	turn chan struct{}
+	turn    chan struct{}
+	hasTurn bool
 	// deadline is 0 if it has none.
 	since, deadline time.Duration
 }
@@ -90,7 +91,7 @@ func (s *Session) awaitThrottle(ctx context.Context, r *wire.Request) (*throttle
 		t.underWay++
 		return t, nil
 	}
-	w := &waitingTake{turn: make(chan struct{}, 1), since: now()}
+	w := &waitingTake{turn: make(chan struct{}), since: now()}
 	if deadline, ok := ctx.Deadline(); ok {
 		w.deadline = deadline.Sub(epoch)
 	}
@@ -100,15 +101,15 @@ func (s *Session) awaitThrottle(ctx context.Context, r *wire.Request) (*throttle
 	s.unlockAndFlush()
 	select {
 	case <-w.turn:
-		s.mu.Lock()
-		t.waking--
-		s.askForRoom(t)
-		return t, nil
 	case <-ctx.Done():
 	}
 	s.mu.Lock()
-	if t.waiting.Remove(place); len(w.turn) > 0 {
+	if t.waiting.Remove(place); w.hasTurn {
 		t.waking--
+		if ctx.Err() == nil { // A busy process may run this goroutine long after its turn has come.
+			s.askForRoom(t)
+			return t, nil
+		}
 		s.leaveThrottle(t)
 	}
 	if s.conn == nil {
@@ -197,7 +198,9 @@ func (t *throttle) letGo() {
 		}
 		t.underWay++
 		t.waking++
-		t.waiting.Remove(next).(*waitingTake).turn <- struct{}{}
+		w := t.waiting.Remove(next).(*waitingTake)
+		w.hasTurn = true
+		close(w.turn)
 	}
 }
 
