@@ -127,6 +127,13 @@ func (l *Links) Withdraw(call *Call, late Handler) {
 	}
 }
 
+// DropHeld gives up a call that is held back, even one that would outlive its caller.
+func (l *Links) DropHeld(call *Call) {
+	if call.HeldBack() {
+		l.forget(call)
+	}
+}
+
 func (l *Links) forget(call *Call) {
 	l.uncount(call)
 	l.leaveWindow(call)

@@ -2,6 +2,7 @@ package finish
 
 import (
 	"slices"
+	"time"
 	"unique"
 
 	"github.com/shardline/shardline/internal/core/gateway/reads"
@@ -62,6 +63,8 @@ type settleCall struct {
 	sent          *link.Call
 	// notice is the last word that the command has committed.
 	notice reads.Notice
+	// hasLeavers is set once it has kept its place in the queue although a member has ended.
+	hasLeavers bool
 }
 
 // mergeKey reports false if the request must travel alone.
@@ -184,7 +187,9 @@ func (c *settleCall) answered(a *command.Answer) {
 	}
 	for i, o := range c.members {
 		o.command = nil
-		if outcome := a.OutcomeOf(i); outcome.Status == command.Undecided {
+		if outcome := a.OutcomeOf(i); o.Ended() {
+			o.HoldIfAbandoned(o.shard, outcome)
+		} else if outcome.Status == command.Undecided {
 			c.room.newSettleCall().add(o)
 		} else {
 			o.answered(outcome, reader)
@@ -192,12 +197,46 @@ func (c *settleCall) answered(a *command.Answer) {
 	}
 }
 
-// breakUp is for when a member has ended unanswered. A leader keeps the jobs that a command has claimed
-// for as long as the command waits, so that is withdrawn, and the other members are sent again.
-func (c *settleCall) breakUp() {
-	if c.sent == nil || !c.sent.Waiting() {
-		return
+// memberLeft is for when a member has ended unanswered.
+//
+// A command that is held back keeps its place while it has other members. Packing those again would queue one more copy of
+// them for each client that leaves, just when clients leave because the node is behind. Once all have left it still runs, but
+// only if the backlog has room for it, since a client that lives on sends its request again elsewhere.
+func (c *settleCall) memberLeft() {
+	switch g := c.room; {
+	case c.sent == nil || !c.sent.Waiting():
+	case !c.sent.HeldBack():
+		c.breakUp()
+	case slices.ContainsFunc(c.members, func(o *settle) bool { return !o.Ended() }):
+		if !c.hasLeavers {
+			c.hasLeavers = true
+			c.breakUpIfStalled()
+		}
+	case g.Backlog() > g.BacklogLimit()/leaversShare:
+		g.Links.DropHeld(c.sent)
+	default:
+		c.breakUp()
 	}
+}
+
+// The commands of clients that have gone are kept while the backlog is within 1/leaversShare of its limit.
+const leaversShare = 8
+
+// breakUpIfStalled watches a command with leavers for as long as a member waits for it.
+func (c *settleCall) breakUpIfStalled() {
+	const lookEvery = 250 * time.Millisecond
+	switch {
+	case !c.sent.Waiting() || c.members[0].command != c:
+	case c.sent.Stalled():
+		c.breakUp()
+	default:
+		c.room.Later(lookEvery, c.breakUpIfStalled)
+	}
+}
+
+// breakUp withdraws the command, and sends the members that remain again. A leader keeps the jobs that
+// a command has claimed, also those of members that have left, for as long as the command waits.
+func (c *settleCall) breakUp() {
 	c.room.Links.Withdraw(c.sent, func(a *command.Answer) {
 		for i, o := range c.members {
 			o.HoldIfAbandoned(o.shard, a.OutcomeOf(i))

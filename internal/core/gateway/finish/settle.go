@@ -64,7 +64,7 @@ func (o *settle) Leave() {
 		o.backlog = 0
 	}
 	if o.command != nil {
-		o.command.breakUp()
+		o.command.memberLeft()
 	}
 }
 

@@ -86,7 +86,7 @@ var readBugs = []Bug{
 	},
 	{
 		Name:  "dead-worker-stays-in-a-merged-command",
-		edits: []edit{{gatewayDir + "finish/settle.go", "o.command.breakUp()", ""}},
+		edits: []edit{{gatewayDir + "finish/settle.go", "o.command.memberLeft()", ""}},
 		test:  goTest{gatewayPackage, "TestAWorkerThatDiesInAMergedCommandLosesItsNextJob", "no call was made"},
 	},
 }
