@@ -4,7 +4,7 @@
  * wanted once its shard has no free job, has a more urgent one, or is paused. The gateway hears that from a call that waits at the
  * leader, and recalls the stock once. Leaders change. The worker reconnects, which drops the frames on their way, the recall too.
  * A recall may overtake the reply that promised it. An idle worker may run a second copy of the job, which may win.
- * Any step may take any time.
+ * A job whose term has ended may wait for a renewal that is on its way. Any step may take any time.
  *
  *   A job starts only under a claim that has not run out, and with a read that is at most TERM old.
  *   It counts once, however its return, its finish and its second copy meet.
@@ -88,9 +88,9 @@ end:
        if
        :: !hasCome -> hasCome = true; inStock = true; arrivedAt = (hasReconnected -> sentAt : now); readAt = replyReadAt
 #ifdef ANY_LINK
-       :: hasCome && trusts && InTerm ->
+       :: hasCome && trusts ->
 #else
-       :: hasCome && trusts && InTerm && !hasReconnected ->
+       :: hasCome && trusts && !hasReconnected ->
 #endif
           arrivedAt = now; requestedAt = sentAt;
 #ifndef NO_REREAD

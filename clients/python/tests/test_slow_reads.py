@@ -4,7 +4,7 @@ import threading
 
 import pytest
 
-from shardline._jobs import reads
+from shardline._jobs import kept, reads
 from shardline._requests import operations
 from shardline._transport import wire
 from support import eventually
@@ -52,3 +52,16 @@ def test_a_detached_claim_is_renewed_while_its_reads_are_made(space, monkeypatch
     writer.join()
     job.finish()
     assert job.reads == (("param", 1),)
+
+
+def test_a_job_that_waited_at_its_node_makes_no_read_of_its_own(space, monkeypatch):
+    own_reads, read = [], kept.read
+    monkeypatch.setattr(kept, "read", lambda *args: own_reads.append(args) or read(*args))
+    space.out("param", 1)
+    loader = threading.Timer(2, space.out, ("job", 1))
+    loader.start()
+    for job in space.jobs("job", int, reads=[("param", int)], limit=1):
+        with job:
+            assert job.reads == (("param", 1),)
+    loader.join()
+    assert own_reads == []

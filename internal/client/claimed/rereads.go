@@ -1,8 +1,11 @@
 package claimed
 
 import (
+	"context"
+
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // rereadBytes bounds the patterns of one renewal.
@@ -26,6 +29,20 @@ func (r *ReadPlan) Rereads(jobs []*Job) (patterns [][]byte, covered []*Job) {
 		}
 	}
 	return patterns, jobs
+}
+
+// Reread makes the reads of the first jobs in one request, and returns blank jobs that have them. It leaves unread what the node does.
+func (t *Terms) Reread(ctx context.Context, jobs []*Job) ([]Job, error) {
+	patterns, covered := t.Reads.Rereads(jobs)
+	if len(covered) == 0 {
+		return nil, nil
+	}
+	reply, err := t.Session.Call(ctx, &wire.Request{Op: wire.OpSettle, Space: t.Space, Shard: jobs[0].ID.Shard, Rereads: patterns, Digests: true})
+	if err != nil {
+		return nil, err
+	}
+	_, reads, err := t.DecodeRenewal(&reply, len(covered))
+	return reads, err
 }
 
 // TakeReads replaces the job's reads with those that [Terms.DecodeRenewal] has returned for it.

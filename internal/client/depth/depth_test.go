@@ -11,7 +11,7 @@ const term = 1900 * time.Millisecond
 
 // trained returns a gauge that has seen many equal jobs and replies.
 func trained(slots, limit int, length time.Duration, bytes int) Gauge {
-	g := New(slots, limit, term)
+	g := New(slots, limit, term, term)
 	for range 100 {
 		g.Job(length, bytes)
 		g.Reply(2*time.Millisecond, 0)
@@ -24,7 +24,7 @@ func TestTheDepthFollowsTheJobs(t *testing.T) {
 		gauge Gauge
 		depth int
 	}{
-		"no job yet":     {New(1, Most, term), 0},
+		"no job yet":     {New(1, Most, term, term), 0},
 		"empty jobs":     {trained(1, Most, time.Microsecond, 500), Most},
 		"a limit":        {trained(1, 3, time.Microsecond, 500), 3},
 		"large results":  {trained(1, Most, time.Microsecond, 1<<20), 7},
@@ -49,7 +49,7 @@ func TestALongJobsSuccessorIsClaimedNearItsEnd(t *testing.T) {
 }
 
 func TestOneLongJobDoesNotPutOffTheNextClaim(t *testing.T) {
-	g := New(1, Most, term)
+	g := New(1, Most, term, term)
 	g.Job(3*time.Second, 500)
 	require.Zero(t, g.Delay())
 }
@@ -85,7 +85,7 @@ func TestTheDepthDoesNotDrift(t *testing.T) {
 }
 
 func TestLoopsThatStartTogetherDoNotDeepenTheirOwnQueue(t *testing.T) {
-	g := New(1, Most, term)
+	g := New(1, Most, term, term)
 	for i := range time.Duration(100) {
 		g.Job(time.Microsecond, 500)
 		g.Reply(200*time.Millisecond, i*200*time.Millisecond)

@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/client/supply"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
 )
@@ -62,6 +64,8 @@ type pipeline struct {
 	// unflushed is set while the connection has requests that it has not been told to send.
 	unflushed bool
 
+	rereader rereader
+
 	// hasRoom is set while the pipeline takes room in the crew, so that a suspect waits for it to empty.
 	hasRoom bool
 
@@ -71,7 +75,8 @@ type pipeline struct {
 
 func newPipeline(l *loop, limit int) *pipeline {
 	p := &pipeline{loop: l, due: supply.Never}
-	p.planner = supply.New(p, supply.Config{Slots: l.Slots, Limit: limit, StartLimit: l.startLimit, MayRenew: l.Lease.MaxAgeMillis == 0})
+	lease := cmp.Or(fromMillis(l.Lease.Millis), limits.DefaultLease)
+	p.planner = supply.New(p, supply.Config{Slots: l.Slots, Limit: limit, StartLimit: l.startLimit, MayRenew: l.Lease.MaxAgeMillis == 0, Lease: lease})
 	if l.Batches.Size > 0 || l.Slots == 1 {
 		p.planner.SkipBoot()
 	}

@@ -30,11 +30,19 @@ const claimCheck = limits.DefaultLease
 func (s *Slot) missingReads(c *claimed.Job, at time.Duration) claimed.ReadSet {
 	missing := c.Unread
 	for i, read := range c.Reads {
-		if read == nil || at-c.Requested-c.Waited > freshReads || c.Requested < s.readsFrom {
+		if read == nil || hasOldReads(c, at) || c.Requested < s.readsFrom {
 			missing |= 1 << i
 		}
 	}
 	return missing
+}
+
+func hasOldReads(job *claimed.Job, at time.Duration) bool {
+	return len(job.Reads) > 0 && at-job.Requested-job.Waited > freshReads
+}
+
+func (p *pipeline) HasOldReads(job *claimed.Job, now time.Duration) bool {
+	return hasOldReads(job, now)
 }
 
 // errReadsWait says that a job must wait for its reads where it holds up no other space.
@@ -97,6 +105,9 @@ func (l *loop) whileClaimed(ctx context.Context, job *claimed.Job, wait func(con
 // awaitReads gives a job that is about to start a fresh match for each of its reads.
 func (s *Slot) awaitReads(ctx context.Context, job *claimed.Job) error {
 	if s.missingReads(job, clock()) == 0 {
+		return nil
+	}
+	if l := s.loop; l.ahead != nil && l.Slots > 1 && job.Unread == 0 && !lacksRead(job) && hasOldReads(job, clock()) && l.renewReads(ctx, job) {
 		return nil
 	}
 	if lacksRead(job) && !s.loop.hasHintedAtReads.Load() {

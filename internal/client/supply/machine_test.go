@@ -28,6 +28,8 @@ type machine struct {
 	reconnects bool
 	// renews makes the cluster renew the stock.
 	renews bool
+	// hasOldReads makes the reads of every job too old.
+	hasOldReads bool
 
 	now, due time.Duration
 	events   []event
@@ -43,12 +45,13 @@ type event struct {
 
 type totals struct {
 	jobs, requests, hurried, returned, blocked, checked int
+	mostUnanswered, givenUp                             int
 	idle, longestUnstarted, longestUnsent               time.Duration
 }
 
 func newMachine(slots int, length, roundTrip time.Duration) *machine {
 	m := &machine{random: rand.New(rand.NewPCG(1, 2)), length: length, roundTrip: roundTrip, free: math.MaxInt}
-	m.planner = supply.New(m, supply.Config{Slots: slots, Limit: depth.Most, StartLimit: 1900 * time.Millisecond, MayRenew: true})
+	m.planner = supply.New(m, supply.Config{Slots: slots, Limit: depth.Most, StartLimit: 1900 * time.Millisecond, MayRenew: true, Lease: 10 * time.Second})
 	for range slots {
 		m.after(0, m.wait)
 	}
@@ -118,14 +121,15 @@ func (m *machine) Ask(ask supply.Ask) {
 	if m.sending++; ask.Linger == 0 {
 		m.hurried++
 	}
+	m.mostUnanswered = max(m.mostUnanswered, m.sending)
 	granted := min(ask.Jobs, m.free)
 	if ask.IsAhead() && m.isRationed {
 		granted = 0
 	}
-	isRenewed := ask.Renews && m.renews
+	isRenewed, took := ask.Renews && m.renews, m.roundTrip
 	m.grant(granted, func() {
 		m.sending--
-		m.planner.Replied(supply.Reply{Ask: ask, Granted: granted, IsRenewed: isRenewed, Took: m.roundTrip}, m.now)
+		m.planner.Replied(supply.Reply{Ask: ask, Granted: granted, IsRenewed: isRenewed, Took: took}, m.now)
 		if isRenewed {
 			m.planner.Renew(func(time.Duration) bool { return true }, m.now)
 		}
@@ -161,4 +165,6 @@ func (m *machine) Probe(time.Duration) {
 	m.after(m.roundTrip, func() { m.planner.Probed(m.now) })
 }
 
-func (m *machine) GiveUp() {}
+func (m *machine) GiveUp() { m.givenUp++ }
+
+func (m *machine) HasOldReads(_, _ time.Duration) bool { return m.hasOldReads }

@@ -19,6 +19,35 @@ type renewal struct {
 	recalls uint64
 }
 
+// renewLimit is how long after its arrival a job may still be renewed. Its claim cannot have run out by then.
+func (c *Config) renewLimit() time.Duration { return max(c.StartLimit, c.Lease/2) }
+
+// lapses reports whether a job should wait for the unanswered renewal. Handing it back or repeating its reads
+// would take a request more, just when the cluster is slow to answer one.
+func (p *Planner[J]) lapses(s stocked[J], now time.Duration) bool {
+	return p.isRenewing && s.isInRenewal && p.gauge.IsRenewed() && (now-s.arrived >= p.StartLimit || p.loop.HasOldReads(s.job, now))
+}
+
+// watchLapsed sets such jobs aside, and hands them back once the renewal has failed or is overdue. It returns when to look again.
+func (p *Planner[J]) watchLapsed(c *Conditions, now time.Duration) time.Duration {
+	for len(p.stock) > 0 && p.lapses(p.stock[0], now) {
+		p.lapsed = append(p.lapsed, p.stock[0])
+		p.pop()
+	}
+	if len(p.lapsed) == 0 {
+		return Never
+	}
+	due := p.renewalSentAt + p.gauge.Patience()
+	if now < due && p.isRenewing && p.gauge.IsRenewed() && !p.isHalted(c, now) {
+		return due
+	}
+	for _, s := range p.lapsed {
+		p.Return(s.job, now)
+	}
+	p.lapsed = nil
+	return Never
+}
+
 // renewalTime returns when the stock must be renewed, even if the loop has nothing else to send. A loop
 // that has long started no job lets its stock run out.
 func (p *Planner[J]) renewalTime() time.Duration {
@@ -34,6 +63,9 @@ func (p *Planner[J]) withRenewal(ask Ask, now time.Duration) Ask {
 	if ask.IsAhead() && p.MayRenew && p.gauge.IsWorthRenewing() || now >= p.renewalTime() {
 		ask.Renews, ask.recalls = true, p.recalls
 		p.isRenewing, p.renewalSentAt = true, now
+		for i := range p.stock {
+			p.stock[i].isInRenewal = true
+		}
 	}
 	return ask
 }
@@ -50,20 +82,32 @@ func (p *Planner[J]) hearRenewal(r Reply) {
 
 // Unstarted returns the jobs in stock, oldest first.
 func (p *Planner[J]) Unstarted() []J {
-	jobs := make([]J, len(p.stock))
-	for i := range p.stock {
-		jobs[i] = p.stock[i].job
+	jobs := make([]J, 0, p.Stock())
+	for _, s := range slices.Concat(p.lapsed, p.stock) {
+		jobs = append(jobs, s.job)
 	}
 	return jobs
 }
 
-// Renew follows Replied if that reply has renewed the stock. It offers renews each job that may still start, and those that it accepts have come anew.
+// Renew follows Replied if that reply has renewed the stock. It offers renews each job that is within its limit, and those that it accepts have come anew.
 func (p *Planner[J]) Renew(renews func(job J) bool, now time.Duration) {
-	for i := range p.stock {
-		if s := &p.stock[i]; p.gauge.IsRenewed() && now-s.arrived < p.StartLimit && renews(s.job) {
-			s.arrived = now
+	isRenewed := func(s stocked[J]) bool {
+		return p.gauge.IsRenewed() && now-s.arrived < p.renewLimit() && renews(s.job)
+	}
+	for i, s := range p.stock {
+		if isRenewed(s) {
+			p.stock[i].arrived = now
 		}
 	}
+	var revived []stocked[J]
+	for _, s := range p.lapsed {
+		if isRenewed(s) {
+			revived = append(revived, stocked[J]{job: s.job, arrived: now})
+		} else {
+			p.Return(s.job, now)
+		}
+	}
+	p.stock, p.lapsed = slices.Insert(p.stock, 0, revived...), nil
 	slices.SortStableFunc(p.stock, func(a, b stocked[J]) int { return cmp.Compare(a.arrived, b.arrived) })
 }
 

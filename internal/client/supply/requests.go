@@ -46,8 +46,11 @@ type requests struct {
 	askedAt, repliedAt time.Duration
 	asks               uint64
 	overdue            int
-	// claiming counts the jobs that the blocking claims are for.
-	claiming int
+	// silentSince is when the first request since the last reply was sent, or Never.
+	silentSince time.Duration
+	// claiming counts the jobs that the blocking claims are for. The last was made at claimedAt.
+	claiming  int
+	claimedAt time.Duration
 
 	// hasShard is set while the loop knows where to ask, which it last chose at movedAt.
 	hasShard bool
@@ -78,9 +81,10 @@ func (p *Planner[J]) request(c *Conditions, now time.Duration) time.Duration {
 	amounts := p.gauge.Amounts()
 	ask := p.wanted(c, amounts.Depth, now)
 	isDue := p.gathered > 0 && now >= p.sendTime(c, amounts) || now >= p.renewalTime()
+	claimAt := Never
 	switch {
 	case ask.Needed > 0 && !p.asksFor(c, ask):
-		if p.claim(ask.Needed); isDue {
+		if claimAt = p.claim(ask.Needed, now); isDue {
 			p.send(Ask{}, now)
 		}
 	case !isDue && p.isWindingDown(c):
@@ -95,6 +99,10 @@ func (p *Planner[J]) request(c *Conditions, now time.Duration) time.Duration {
 	default:
 		p.send(ask, now)
 	}
+	return min(claimAt, p.requestTime(c, amounts, now))
+}
+
+func (p *Planner[J]) requestTime(c *Conditions, amounts depth.Amounts, now time.Duration) time.Duration {
 	if p.gathered > 0 {
 		return p.sendTime(c, amounts)
 	}
@@ -113,11 +121,14 @@ func (p *Planner[J]) isWindingDown(c *Conditions) bool {
 
 // wanted returns what the loop would ask for now.
 func (p *Planner[J]) wanted(c *Conditions, depth int, now time.Duration) Ask {
-	if p.ask.Jobs > 0 || c.IsFull || c.IsStopped {
+	if p.ask.Jobs > 0 || len(p.lapsed) > 0 || c.IsFull || c.IsStopped {
 		return Ask{}
 	}
 	needed, ahead := min(max(p.idle-p.claiming, 0), limits.BatchClaims), 0
 	if p.mayAskAhead(c, now) {
+		if depth > 0 {
+			depth = max(depth, p.gauge.Foreseen(p.Slots-p.idle))
+		}
 		ahead = max(min(depth, p.Limit-c.Queued-needed)-len(p.stock), 0)
 	}
 	return Ask{Jobs: min(needed+ahead, limits.BatchClaims), Needed: needed}
@@ -146,7 +157,7 @@ func (p *Planner[J]) asksFor(c *Conditions, ask Ask) bool {
 	switch {
 	case !p.hasShard || p.mustClaim && p.mayClaim(ask.Needed):
 		return false
-	case ask.IsAhead() || p.mustAskAgain:
+	case ask.IsAhead() || p.mustAskAgain || p.Slots > 1 && !p.isDry && p.claiming == 0 && p.gauge.IsQueueing():
 		return true
 	default:
 		return p.gathered > 0 && p.overdue == 0 && !p.isOutOfOrder(c)
@@ -157,18 +168,29 @@ func (p *Planner[J]) asksFor(c *Conditions, ask Ask) bool {
 // is stuck on a shard which is down does not stop the other slots.
 func (p *Planner[J]) mayClaim(jobs int) bool { return jobs >= min(p.claiming, limits.BatchClaims) }
 
-func (p *Planner[J]) claim(jobs int) {
+// claim makes the claims that are allowed. It returns when to try again if the last one's answer may still be on its way.
+func (p *Planner[J]) claim(jobs int, now time.Duration) time.Duration {
+	due := p.claimedAt + p.gauge.Latency()
+	if p.overdue > 0 {
+		due = p.claimedAt + p.gauge.Patience()
+	}
+	if p.claiming > 0 && now < due {
+		return due
+	}
 	for ; jobs > 0 && p.mayClaim(jobs); jobs = min(p.idle-p.claiming, limits.BatchClaims) {
-		p.claiming, p.mustClaim = p.claiming+jobs, false
+		p.claiming, p.claimedAt, p.mustClaim = p.claiming+jobs, now, false
 		p.loop.Claim(jobs)
 	}
+	return Never
 }
 
 // Claimed notes the end of a claim, which took this long. Its jobs go to Receive.
 func (p *Planner[J]) Claimed(asked, granted int, took, now time.Duration) {
 	p.claiming -= asked
 	if granted > 0 {
-		p.hasShard, p.movedAt, p.isDry = true, now, granted < asked || took > 2*p.gauge.Lead()
+		// Jobs that are scarce come one by one, so a full grant of several was only slow.
+		hasWaited := asked == 1 && took > 2*max(p.gauge.Lead(), p.gauge.Latency())
+		p.hasShard, p.movedAt, p.isDry = true, now, granted < asked || hasWaited
 	}
 }
 
@@ -184,7 +206,7 @@ func (p *Planner[J]) sendTime(c *Conditions, amounts depth.Amounts) time.Duratio
 	case p.hasReturns || c.IsFull:
 		return 0
 	case p.ask.Jobs > 0 || c.IsSending && (p.Slots > 1 || c.Queued > 0):
-		return p.gatheredAt + max(p.gauge.Linger(), 2*p.gauge.Latency(), leastAskLinger)
+		return p.gatheredAt + max(p.gauge.BehindRequest(p.gatheredAt-min(p.silentSince, p.gatheredAt)), leastAskLinger)
 	case p.isWindingDown(c):
 		return p.gatheredAt + p.gauge.Linger()
 	case len(p.stock) == 0 && p.idle > 0, !amounts.InBursts && (p.gathered >= amounts.Batch || len(p.stock) == 0):
@@ -211,7 +233,7 @@ func (p *Planner[J]) askApart(ask Ask, now time.Duration) {
 }
 
 func (p *Planner[J]) expect(ask Ask, now time.Duration) Ask {
-	ask = p.withRenewal(ask, now)
+	ask, p.silentSince = p.withRenewal(ask, now), min(p.silentSince, now)
 	if !p.isUrgent && (ask.Jobs > 0 || !p.hasReturns) {
 		ask.Linger = p.gauge.NodeLinger(ask.Needed > 0, ask.IsAhead() || len(p.stock) > 0)
 	}
@@ -265,6 +287,7 @@ func (p *Planner[J]) Follows(r Reply, now time.Duration) bool {
 
 // Replied notes a reply.
 func (p *Planner[J]) Replied(r Reply, now time.Duration) {
+	p.silentSince = Never
 	if p.hearRenewal(r); r.Granted > 0 {
 		p.repliedAt = now
 	}

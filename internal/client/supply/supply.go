@@ -30,6 +30,8 @@ type Loop[J any] interface {
 	Conditions() Conditions
 	// Start gives a job to the slot that has waited longest.
 	Start(job J)
+	// HasOldReads reports whether a job could start only after a request for its reads.
+	HasOldReads(job J, now time.Duration) bool
 	// Return adds an unstarted job to the gathered endings.
 	Return(job J)
 	// Send sends the gathered endings, and an ask with them unless it is empty.
@@ -66,6 +68,8 @@ type Config struct {
 	StartLimit time.Duration
 	// MayRenew lets the loop keep its stock for longer than that, while the cluster renews it.
 	MayRenew bool
+	// Lease is that of its claims.
+	Lease time.Duration
 }
 
 // Planner is told a loop's events, and [Planner.Advance] acts on them. Times are measured from any fixed start.
@@ -79,6 +83,8 @@ type Planner[J any] struct {
 	// stock is the unstarted jobs, oldest first, and idle counts the slots that wait for one.
 	stock []stocked[J]
 	idle  int
+	// lapsed has the unstarted jobs that cannot start before the unanswered renewal has come.
+	lapsed []stocked[J]
 	// isFailing is set from a failure to the next success, and isProbing while a probe is unanswered.
 	isFailing, isProbing   bool
 	lastStart, haltedUntil time.Duration
@@ -91,15 +97,18 @@ type Planner[J any] struct {
 type stocked[J any] struct {
 	job     J
 	arrived time.Duration
+	// isInRenewal is set if it was in stock when the last renewal was sent.
+	isInRenewal bool
 }
 
 // New returns the planner of a loop.
 func New[J any](loop Loop[J], config Config) *Planner[J] {
-	return &Planner[J]{Config: config, loop: loop, gauge: depth.New(config.Slots, config.Limit, config.StartLimit), bootEnd: Never, swappedAt: Never}
+	gauge := depth.New(config.Slots, config.Limit, config.StartLimit, config.renewLimit())
+	return &Planner[J]{Config: config, loop: loop, gauge: gauge, requests: requests{silentSince: Never}, bootEnd: Never, swappedAt: Never}
 }
 
 // Stock is how many unstarted jobs there are.
-func (p *Planner[J]) Stock() int { return len(p.stock) }
+func (p *Planner[J]) Stock() int { return len(p.stock) + len(p.lapsed) }
 
 // Mean is the mean length of recent jobs.
 func (p *Planner[J]) Mean() time.Duration { return p.gauge.Mean() }
@@ -125,7 +134,7 @@ func (p *Planner[J]) isHalted(c *Conditions, now time.Duration) bool {
 
 // Next returns the job that Take would remove, if one may start now.
 func (p *Planner[J]) Next(now time.Duration) (job J, ok bool) {
-	if c := p.loop.Conditions(); len(p.stock) == 0 || c.IsFull || p.isUnfit(&c, now) {
+	if c := p.loop.Conditions(); len(p.stock) == 0 || c.IsFull || p.isUnfit(&c, now) || p.lapses(p.stock[0], now) {
 		return job, false
 	}
 	return p.stock[0].job, true
@@ -164,7 +173,7 @@ func (p *Planner[J]) Receive(job J, arrived, now time.Duration) {
 		p.Return(job, now)
 		return
 	}
-	p.stock = append(p.stock, stocked[J]{job, arrived})
+	p.stock = append(p.stock, stocked[J]{job: job, arrived: arrived})
 	if c := p.loop.Conditions(); p.idle > 0 && len(p.stock) == 1 && !c.IsFull && !c.IsStopped {
 		p.idle--
 		p.loop.Start(p.Take(now))
@@ -196,6 +205,7 @@ func (p *Planner[J]) Advance(now time.Duration) (due time.Duration) {
 	if p.isHalted(&c, now) || p.claiming > 0 { // Its finishes then wait no longer than those of any other loop.
 		p.gauge.SetRenewed(false)
 	}
+	lapsedUntil := p.watchLapsed(&c, now)
 	if len(p.stock) > 0 && p.isUnfit(&c, now) {
 		p.returnUntil(Never, now)
 	}
@@ -203,12 +213,12 @@ func (p *Planner[J]) Advance(now time.Duration) (due time.Duration) {
 		p.loop.Start(p.Take(now))
 	}
 	due = p.watchStock(now)
-	return min(due, p.request(&c, now), p.watchAsk(now), p.renewalTime())
+	return min(due, lapsedUntil, p.request(&c, now), p.watchAsk(now), p.renewalTime())
 }
 
 // isUnfit reports whether the stock must go back. Only jobs that came too late can take it past its limit.
 func (p *Planner[J]) isUnfit(c *Conditions, now time.Duration) bool {
-	return p.isHalted(c, now) || now-p.stock[0].arrived >= p.StartLimit || len(p.stock) > p.Limit+p.idle
+	return p.isHalted(c, now) || now-p.stock[0].arrived >= p.StartLimit || p.Stock() > p.Limit+p.idle
 }
 
 // returnUntil hands back the jobs that had arrived by a time.

@@ -113,6 +113,9 @@ func (p *pipeline) gather(job *loopJob, ending wire.Ending) {
 	}
 }
 
+// HasOldReads is false, since these loops make no reads of their own.
+func (p *pipeline) HasOldReads(*loopJob, time.Duration) bool { return false }
+
 func (p *pipeline) Return(job *loopJob) {
 	p.sc.s.counts["unstarted jobs returned"]++
 	if b := p.add(job, wire.EndReturn); !b.returns {
@@ -179,10 +182,14 @@ func (p *pipeline) longestGathering(b *loopBatch) time.Duration {
 	if p.isOver() {
 		limit = max(limit, 100*time.Millisecond)
 	}
-	if wasBehindRequest := p.unsettled > len(p.open) || p.lastReply > b.opened; wasBehindRequest {
-		limit = min(limit+2*p.slowestReply, 5*time.Second)
+	switch wasBehindRequest := p.unsettled > len(p.open) || p.lastReply > b.opened; {
+	case !wasBehindRequest:
+		return limit
+	case p.planner.Slots == 1:
+		return min(limit+2*p.slowestReply, 5*time.Second)
+	default:
+		return limit + max(2*p.slowestReply, min(p.longestJob/2, 5*time.Second), 2*(b.opened-p.lastReply))
 	}
-	return limit
 }
 
 func (p *pipeline) Ask(ask supply.Ask) { p.send(p.begin(p.shard), ask) }

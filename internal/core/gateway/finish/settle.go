@@ -48,6 +48,9 @@ func (o *settle) Start() {
 func (o *settle) begin() {
 	o.room.prechecks.current += o.candidateClaims()
 	switch {
+	case len(o.Groups) == 0 && o.Route == nil && o.saves == nil && len(o.Rereads) > 0 && o.Op == wire.OpSettle && !o.Cancel:
+		reads, _ := o.room.reads.ReadFor(&o.Request)
+		o.HandOver(reads)
 	case len(o.groups) == 0 && o.Route == nil && o.saves == nil:
 		o.Reply(&wire.Reply{Refusals: o.refusals})
 	case o.precheckPays():

@@ -13,7 +13,7 @@ import (
 // claimReads is the last step of a request that has claimed jobs and has read templates. It takes
 // over the slot once the shard has answered, so the claims have committed and are held, and the
 // request's own effects are stored. Nothing that happens here can fail the request: a read that is
-// slow, refused, open, wide or too large is left to the client.
+// slow, refused, open, wide or too large is left to the client. A settle that has only rereads has only this step.
 type claimReads struct {
 	kernel.Request
 	room   *Room
@@ -66,7 +66,7 @@ func (rs *Room) newClaimReads(claimed *kernel.Request, notice *Notice) (*kernel.
 func (o *claimReads) Start() {
 	rs := o.room
 	var rereads wire.Templates
-	if o.answer.Renewed {
+	if o.answer.Renewed || len(o.Reads) == 0 {
 		rereads = o.Rereads
 	}
 	o.values = o.lone[:]
@@ -132,7 +132,7 @@ func (o *claimReads) Leave() {
 }
 
 func (o *claimReads) sendReply() {
-	room, size := limits.ReadBytes+limits.ClaimReadBytes*(len(o.values)/len(o.Reads)), 0
+	room, size := limits.ReadBytes+limits.ClaimReadBytes*(len(o.values)/max(len(o.Reads), 1)), 0
 	for i := range o.values {
 		size += len(o.values[i].Match()) + 3
 	}

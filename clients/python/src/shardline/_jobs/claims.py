@@ -89,6 +89,8 @@ class Claimed(NamedTuple):
     passed_over_at: float = 0
     # What the note says of the job's last save.
     saved: Message | None = None
+    # How many seconds after the request the node began the reads, at the least.
+    waited: float = 0
 
     @property
     def identity(self) -> int:
@@ -214,9 +216,10 @@ def granted(reply: Message) -> list[Claimed]:
         return []
     space, lease, count = reply["space"], reply.get("lease", 0), len(claims)
     reads = _reads.decode(reply["reads"], count) if "reads" in reply else [()] * count
-    jobs, priority = [], reply.get("priority", 0)
+    jobs, priority, waited = [], reply.get("priority", 0), reply.get("waited_ms", 0) / 1000
     for index, fields in enumerate(decode_tuples(reply, count)):
-        jobs.append(Claimed(space, claims[index], fields, 0, 0, reads[index], lease, priority))
+        claimed = Claimed(space, claims[index], fields, 0, 0, reads[index], lease, priority)
+        jobs.append(claimed._replace(waited=waited) if waited else claimed)
     for note in reply.get("notes", ()):
         index = note.get("index", 0)
         jobs[index] = jobs[index]._replace(
@@ -229,8 +232,13 @@ def granted(reply: Message) -> list[Claimed]:
 
 
 def without_stale_reads(jobs: list[Claimed], asked_at: float) -> list[Claimed]:
-    """A reply may have been held up, as in a suspended process, so only its request dates it."""
-    return jobs if _reads.is_fresh(asked_at) else [job._replace(reads=()) for job in jobs]
+    """A reply may have been held up, as in a suspended process, so only its request dates it.
+
+    The request's wait at its node is left out, or each job would add a read to a busy node's load.
+    """
+    return [
+        job if _reads.is_fresh(asked_at + job.waited) else job._replace(reads=()) for job in jobs
+    ]
 
 
 def renew(claimed: Claimed) -> Call[None]:

@@ -1,0 +1,99 @@
+package test
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	sl "github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// lateJobs holds back the first reply with jobs until their reads are too old. Other frames pass it, so the client keeps its node.
+type lateJobs struct {
+	// meanwhile runs once that reply is held.
+	meanwhile func()
+	isHeld    atomic.Bool
+	// readReplies counts the replies that bring only tuples that were read.
+	readReplies atomic.Int64
+}
+
+type relayedConn struct {
+	net.Conn
+	replies net.Conn
+}
+
+func (c relayedConn) Read(p []byte) (int, error) { return c.replies.Read(p) }
+
+func (l *lateJobs) dial(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	near, far := net.Pipe()
+	go l.relay(bufio.NewReader(conn), far)
+	return relayedConn{conn, near}, nil
+}
+
+func (l *lateJobs) relay(from *bufio.Reader, to net.Conn) {
+	defer to.Close()
+	for {
+		body, err := wire.ReadFrame(from, limits.FrameBytes)
+		if err != nil {
+			return
+		}
+		var reply wire.Reply
+		_ = wire.Decode(body, &reply) // The first frame is a welcome.
+		pass := func() { _, _ = to.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...)) }
+		if len(reply.Claims) == 0 && len(reply.Reads)+len(reply.Tuples) > 0 {
+			l.readReplies.Add(1)
+		}
+		if len(reply.Claims) > 0 && !l.isHeld.Swap(true) {
+			go func() {
+				l.meanwhile()
+				time.Sleep(2 * time.Second)
+				pass()
+			}()
+		} else {
+			pass()
+		}
+	}
+}
+
+func TestTheJobsOfALateReplyShareARequestForNewReads(t *testing.T) {
+	const slots = 64
+	s := newSpace(t, nil)
+	var jobs, params []sl.Tuple
+	for i := range slots {
+		jobs, params = append(jobs, sl.Tuple{"job", i}), append(params, sl.Tuple{"param", i, 0})
+	}
+	require.NoError(t, s.OutMany(s.ctx, append(params, jobs...)))
+	late := lateJobs{meanwhile: func() {
+		for i := range slots {
+			_, _, err := s.Update(s.ctx, sl.Add(sl.Pattern{"param", i, sl.Int}, 2, 100+i))
+			assert.NoError(t, err)
+		}
+	}}
+	ctx, stop := context.WithCancel(s.ctx)
+	defer stop()
+	var started atomic.Int64
+	err := s.another(sl.WithDialer(late.dial)).Work(ctx, anyJob, func(ctx context.Context, job sl.Tuple) (sl.Effects, error) {
+		assert.Equal(t, 100+job.Int(1), sl.ClaimOf(ctx).Reads[0].Int(2))
+		if started.Add(1) == slots {
+			stop()
+		}
+		<-ctx.Done()
+		return sl.Effects{}, nil
+	}, sl.WithSlots(slots), sl.WithReads(sl.Pattern{"param", sl.Field(1), sl.Int}))
+	require.NoError(t, err)
+	require.EqualValues(t, slots, started.Load())
+	require.LessOrEqual(t, late.readReplies.Load(), int64(slots/4))
+}
