@@ -2,6 +2,7 @@ package link
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -26,6 +27,8 @@ type fairQueue struct {
 	credit int
 	// share is set for a space.
 	share int
+	// usualUnits is the cost of the calls that its children have lately sent, weighted by that cost.
+	usualUnits float64
 
 	// A queue has either children, of which turns[0] goes next, or calls.
 	children map[uint64]*fairQueue
@@ -33,8 +36,14 @@ type fairQueue struct {
 	calls    *heldCalls
 }
 
-// turnCost is the credit that a queue gets in each round, for each of its shares.
-const turnCost = 1
+// turnCost is the credit that a child gets in each round, for each of its shares. A newcomer sends a whole call in its first turn.
+// With less than that, those that stay would wait for as many rounds of newcomers as their last call had units.
+func (q *fairQueue) turnCost() int { return max(int(math.Round(q.usualUnits)), 1) }
+
+func (q *fairQueue) noteSent(units int) {
+	const rememberedUnits = 1024
+	q.usualUnits += (float64(units) - q.usualUnits) * min(float64(units)/rememberedUnits, 1)
+}
 
 func (q *fairQueue) push(call *Call) {
 	flow := q.flowOf(call)
@@ -89,7 +98,7 @@ func (q *fairQueue) pop() *Call {
 	for q.calls == nil {
 		switch next := q.turns[0]; {
 		case next.credit < 0:
-			next.credit += turnCost * max(next.share, 1)
+			next.credit += q.turnCost() * max(next.share, 1)
 			q.turns = append(q.turns[1:], next)
 		case next.size == 0:
 			delete(q.children, next.key)
@@ -100,7 +109,7 @@ func (q *fairQueue) pop() *Call {
 	}
 	call := q.calls.oldest()
 	for ; q.parent != nil; q = q.parent {
-		if len(q.parent.turns) > 1 {
+		if q.parent.noteSent(call.Units); len(q.parent.turns) > 1 {
 			q.credit -= call.Units
 		}
 	}
