@@ -72,6 +72,8 @@ func (l *loop) ranOutInOutage(claim *claimed.Job, loss error) bool {
 type outageWatch struct {
 	// counted is the session's time in outages at the last reading.
 	counted, waited time.Duration
+	// readAt is when that was, and doubtEnd when the first second after the last outage ends.
+	readAt, doubtEnd time.Duration
 }
 
 func (w *outageWatch) noteWait(since time.Duration) {
@@ -80,9 +82,15 @@ func (w *outageWatch) noteWait(since time.Duration) {
 	}
 }
 
-func (w *outageWatch) take(inOutages time.Duration) time.Duration {
-	length := max(inOutages-w.counted, w.waited)
-	*w = outageWatch{counted: inOutages}
+// take ends the time between two readings. A node that greets the session after an outage may be alone, and can
+// tell only once its shards have been silent for a second. So the first second of such a connection belongs to the outage.
+func (w *outageWatch) take(now, inOutages, connectionAge time.Duration) time.Duration {
+	connectedAt, doubtEnd := now-connectionAge, w.doubtEnd
+	if inOutages > w.counted {
+		doubtEnd = connectedAt + connectionPoll
+	}
+	length := max(inOutages-w.counted, w.waited) + max(min(now, doubtEnd)-max(connectedAt, w.readAt), 0)
+	*w = outageWatch{counted: inOutages, readAt: now, doubtEnd: doubtEnd}
 	return length
 }
 
@@ -191,7 +199,7 @@ func (l *loop) sendSlotReport(patience context.Context, report wire.SlotReport, 
 		state = meter.Dry
 	}
 	outages.noteWait(began)
-	l.meter.NoteOutage(outages.take(l.space.Session.TimeInOutages()))
+	l.meter.NoteOutage(outages.take(clock(), l.space.Session.TimeInOutages(), l.space.Session.ConnectionAge()))
 	reading := l.meter.Read(clock(), state)
 	if err != nil {
 		return usualPeriod

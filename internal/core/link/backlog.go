@@ -13,6 +13,9 @@ func (l *Links) StuckBytes() int { return l.stuckBytes }
 // IsStuck reports whether a shard does not answer.
 func (l *Links) IsStuck(shard uint32) bool { return l.stream(shard).isStuck }
 
+// StuckAfter is how long a shard has been silent when it begins to count as stuck.
+const StuckAfter = stuckAfter
+
 // AnyIsStuck reports whether some shard does not answer.
 func (l *Links) AnyIsStuck() bool { return l.stuckStreams > 0 }
 

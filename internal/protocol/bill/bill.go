@@ -85,7 +85,7 @@ type Offer struct {
 type Advice struct {
 	// PeriodMillis is when the next report is due.
 	PeriodMillis uint64 `msg:"period_ms"`
-	// TroubleMillis is how long some shard has not answered since the loop's last report.
+	// TroubleMillis is how long some shard has not answered since the loop's last report, or since a silence began that still lasts.
 	TroubleMillis uint64 `msg:"trouble_ms,omitempty"`
 	// UsualMicros is the median Speed of the loops that share its pattern, or 0.
 	UsualMicros uint64 `msg:"usual_us,omitempty"`

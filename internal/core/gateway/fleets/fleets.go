@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/core/gateway/kernel"
+	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/bill"
@@ -49,6 +50,8 @@ type Room struct {
 	outboxes  map[uint64]*outbox
 	// trouble is all the time in which some shard has not answered, up to tickedAt.
 	trouble, tickedAt time.Duration
+	// spell is the latest part of trouble, if it still lasts.
+	spell time.Duration
 }
 
 // New returns a room that has heard no report.
@@ -148,9 +151,10 @@ func (g *Room) HearSlotReport(c *kernel.Client, r *wire.Request, answer func(bod
 	const steps = 1024 // Sums of such fractions are exact.
 	l.Slots, l.Busy = math.Round(l.Slots*steps)/steps, math.Round(l.Busy*steps)/steps
 	l.period, l.use = g.periodOf(l), g.useOf(r.Space, r.Pattern)
-	advice := bill.Advice{PeriodMillis: uint64(l.period.Milliseconds())}
+	// A loop moves again and again in an outage, so its last reading may be much older than its last report here.
+	advice := bill.Advice{PeriodMillis: uint64(l.period.Milliseconds()), TroubleMillis: uint64(g.spell.Milliseconds())}
 	if i := slices.IndexFunc(g.loops[c], func(known *loop) bool { return known.Loop == l.Loop }); i >= 0 {
-		advice.TroubleMillis = uint64((g.trouble - g.loops[c][i].trouble).Milliseconds())
+		advice.TroubleMillis = uint64(max(g.spell, g.trouble-g.loops[c][i].trouble).Milliseconds())
 		g.noteHandedOn(g.loops[c][i], l)
 		g.leave(g.loops[c][i])
 		g.loops[c] = slices.Delete(g.loops[c], i, i+1)
@@ -299,7 +303,13 @@ func (g *Room) Fleets() (fleets []admin.Fleet) {
 func (g *Room) Tick() {
 	now := g.Env.Now()
 	if g.Links.AnyIsStuck() {
-		g.trouble += now - g.tickedAt
+		spell := g.spell + now - g.tickedAt
+		if g.spell == 0 { // The silence that has shown it counts too.
+			spell = link.StuckAfter
+		}
+		g.trouble, g.spell = g.trouble+spell-g.spell, spell
+	} else {
+		g.spell = 0
 	}
 	g.tickedAt = now
 }
