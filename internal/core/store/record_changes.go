@@ -8,14 +8,20 @@ type recordChange struct {
 	value []byte
 }
 
-func (sp *space) changesFrom(prefix, from string) (changes recordChanges) {
-	sp.recordOrder.each(sp.records, prefix, from, func(key string) {
-		changes = append(changes, recordChange{key, sp.records[key]})
-	})
-	sp.savingOrder.each(sp.savingRecords, prefix, from, func(key string) {
-		if _, hidden := sp.records[key]; !hidden {
-			changes = append(changes, recordChange{key, sp.savingRecords[key]})
+// changesFrom has all that a walk needs for its first `most` records. Those lie no further on than that many of either layer.
+func (sp *space) changesFrom(prefix, from string, most int) (changes recordChanges) {
+	left := most
+	add := func(key string, value []byte) (more bool) {
+		if changes = append(changes, recordChange{key, value}); value != nil {
+			left--
 		}
+		return left > 0
+	}
+	sp.recordOrder.each(sp.records, prefix, from, func(key string) bool { return add(key, sp.records[key]) })
+	left = most
+	sp.savingOrder.each(sp.savingRecords, prefix, from, func(key string) bool {
+		_, hidden := sp.records[key]
+		return hidden || add(key, sp.savingRecords[key])
 	})
 	for i := len(changes)/2 - 1; i >= 0; i-- {
 		changes.sink(i)

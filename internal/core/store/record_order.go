@@ -17,8 +17,8 @@ func (o recordOrder) add(key string) {
 	}
 }
 
-// each visits the layer's keys that have a prefix, from a key on.
-func (o *recordOrder) each(layer map[string][]byte, prefix, from string, visit func(key string)) {
+// each visits the layer's keys that have a prefix, from a key on. Unless the prefix is empty, it does so in order, and until visit returns false.
+func (o *recordOrder) each(layer map[string][]byte, prefix, from string, visit func(key string) bool) {
 	if prefix == "" || len(layer) == 0 {
 		for key := range layer {
 			if key >= from {
@@ -28,11 +28,7 @@ func (o *recordOrder) each(layer map[string][]byte, prefix, from string, visit f
 		return
 	}
 	o.family(layer, prefix[0]).AscendGreaterOrEqual(max(prefix, from), func(key string) bool {
-		has := strings.HasPrefix(key, prefix)
-		if has {
-			visit(key)
-		}
-		return has
+		return strings.HasPrefix(key, prefix) && visit(key)
 	})
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"slices"
 )
 
@@ -139,11 +140,25 @@ func (s *Shard) Records(space uint64, prefix string, visit func(key string, valu
 
 // RecordsFrom is Records from a key on, until visit returns false.
 func (s *Shard) RecordsFrom(space uint64, prefix, from string, visit func(key string, value []byte) bool) {
+	s.walkRecords(space, prefix, from, math.MaxInt, visit)
+}
+
+// FirstRecords visits the first `most` records of a RecordsFrom, and spends no time on the unsaved ones behind them.
+func (s *Shard) FirstRecords(space uint64, prefix, from string, most int, visit func(key string, value []byte)) {
+	s.walkRecords(space, prefix, from, most, func(key string, value []byte) bool {
+		visit(key, value)
+		most--
+		return most > 0
+	})
+}
+
+// walkRecords needs a visit that returns false by the `most`th record.
+func (s *Shard) walkRecords(space uint64, prefix, from string, most int, visit func(key string, value []byte) bool) {
 	sp := s.spaces[space]
-	if sp == nil {
+	if sp == nil || most <= 0 {
 		return
 	}
-	changed, more := sp.changesFrom(prefix, from), true
+	changed, more := sp.changesFrom(prefix, from, most), true
 	emit := func(key string, value []byte) {
 		if value != nil && more {
 			more = visit(key, slices.Clone(value))

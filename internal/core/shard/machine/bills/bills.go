@@ -66,16 +66,15 @@ func (st *State) sweep(space uint64, sum *sumRecord, count int) {
 	from := cmp.Or(sum.Swept, accountPrefix)
 	sum.Swept = ""
 	var old []string
-	st.Store.RecordsFrom(space, accountPrefix, from, func(key string, value []byte) bool {
+	st.Store.FirstRecords(space, accountPrefix, from, count+1, func(key string, value []byte) {
 		if count--; count < 0 {
 			sum.Swept = key
-			return false
+			return
 		}
 		var record accountRecord
 		if base.Decode(value, &record); record.HeardAt+keptMillis < st.Stamp {
 			old, sum.Forgotten = append(old, key), max(sum.Forgotten, record.HeardAt)
 		}
-		return true
 	})
 	for _, key := range old {
 		st.Store.Delete(space, key)
