@@ -64,7 +64,14 @@ type Table struct {
 	// records has those of bags, and of families under keys that lack the first field. unsaved lists those that have changed or gone.
 	records map[store.BagKey]*straggler.Record
 	unsaved map[store.BagKey]bool
-	breaks  breaks
+	// last has the records of the bag that was noted last, for as long as they are listed as unsaved. It is zero otherwise.
+	last   notedBag
+	breaks breaks
+}
+
+type notedBag struct {
+	key         store.BagKey
+	family, own *straggler.Record
 }
 
 // Load returns the table that a shard has saved.
@@ -143,9 +150,19 @@ func familyOf(bag store.BagKey) store.BagKey {
 
 // Note calls change with the records of a bag and of its family. In a full table, only a bag that is known to have many jobs gets one.
 func (t *Table) Note(bag store.BagKey, hasMany bool, change func(*straggler.Record)) {
-	t.note(familyOf(bag), true, change)
-	if len(bag) <= mostKeyBytes {
-		t.note(bag.Plain(), hasMany, change)
+	if t.last.key == bag {
+		change(t.last.family)
+		change(t.last.own)
+		return
+	}
+	family := familyOf(bag)
+	t.note(family, true, change)
+	if len(bag) > mostKeyBytes {
+		return
+	}
+	t.note(bag.Plain(), hasMany, change)
+	if last := (notedBag{bag, t.records[family], t.records[bag.Plain()]}); last.family != nil && last.own != nil {
+		t.last = last
 	}
 }
 
@@ -175,7 +192,7 @@ func (t *Table) dropSmallest() {
 
 func (t *Table) drop(key store.BagKey) {
 	delete(t.records, key)
-	t.unsaved[key] = true
+	t.unsaved[key], t.last = true, notedBag{}
 }
 
 // Records returns those that describe a pattern's jobs, in no fixed order.
@@ -210,4 +227,5 @@ func (t *Table) Save() {
 		}
 	}
 	clear(t.unsaved)
+	t.last = notedBag{}
 }
