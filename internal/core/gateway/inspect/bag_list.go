@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // inspectTimeout is how long a list of bags waits for a shard.
@@ -51,6 +52,7 @@ func (o *bagList) askShards() {
 }
 
 // ListLedBags adds up the bags of the shards that this node leads, which takes no message to another. It calls done once.
+// It leaves out what only a walk through their claims would tell.
 func (g *Room) ListLedBags(done func(admin.Bags)) {
 	shards, reports := g.Cluster.View().Shards, map[uint32]*admin.Bags{}
 	var calls []*link.Call
@@ -65,11 +67,15 @@ func (g *Room) ListLedBags(done func(admin.Bags)) {
 		}
 		done(total)
 	})
+	var asked command.Command = &command.ListBags{}
+	if g.Cluster.View().ClusterVersion < wire.Version7 {
+		asked = &command.Inspect{}
+	}
 	for shard := range shards {
 		if !g.Links.Leads(shard) {
 			continue
 		}
-		calls = append(calls, g.Call(shard, &command.Inspect{}, func(a *command.Answer) {
+		calls = append(calls, g.Call(shard, asked, func(a *command.Answer) {
 			if report := new(command.Inspected); json.Unmarshal(a.Body, report) == nil {
 				reports[shard] = &report.Bags
 				work.add(a.Shown, report.RunTimes)

@@ -112,6 +112,7 @@ const (
 	KindScanColumns Kind = 97
 	KindGlance      Kind = 208
 	KindLocate      Kind = 244
+	KindListBags    Kind = 221
 	KindStandby     Kind = 100
 	KindCarry       Kind = 101
 	KindSpans       Kind = 102
@@ -233,6 +234,7 @@ var kinds = [Kinds]struct {
 	KindCheckLeader: {empty: empty[CheckLeader], since: wire.Version1},
 	KindHome:        {empty: empty[Home], since: wire.Version1, cost: sized(Cost{Class: Plain, MayPark: true})},
 	KindInspect:     {empty: empty[Inspect], since: wire.Version1},
+	KindListBags:    {empty: empty[ListBags], since: wire.Version7},
 	KindBagVersions: {empty: empty[BagVersions], since: wire.Version2},
 	KindTop:         {empty: empty[Top], since: wire.Version2},
 	KindHeld:        {empty: empty[Held], since: wire.Version2},

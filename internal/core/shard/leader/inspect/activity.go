@@ -16,7 +16,7 @@ import (
 const inspectedClaims = 32768
 
 // inspectActivity reports on those of these bags whose tuples are worked on.
-func (l *Leader) inspectActivity(bags []admin.Bag) (report []command.Activity) {
+func (l *Leader) inspectActivity(bags []admin.Bag, looksAtClaims bool) (report []command.Activity) {
 	claimed := 0
 	for i := range bags {
 		claimed += int(min(bags[i].Claimed-bags[i].Delayed, 1))
@@ -26,7 +26,9 @@ func (l *Leader) inspectActivity(bags []admin.Bag) (report []command.Activity) {
 			bag := store.OnlyBag(row.Space, wire.Waiting, tuple.MustParsePattern(row.Pattern))
 			activity := command.Activity{Space: row.Space, Pattern: row.Pattern, Lengths: l.Machine.JobLengths(bag)}
 			activity.Resumable = l.Machine.WaitingRunTimes(bag)
-			row.Saving = l.inspectClaims(&activity, bag, inspectedClaims/max(claimed, 1))
+			if looksAtClaims {
+				row.Saving = l.inspectClaims(&activity, bag, inspectedClaims/max(claimed, 1))
+			}
 			report = append(report, activity)
 		}
 	}

@@ -38,6 +38,8 @@ var rowCost = threshold.Of(768, 6)
 // largest as they are at one instant.
 type inspection struct {
 	callers []link.Ticket
+	// looksAtClaims is set if one of them has asked for that.
+	looksAtClaims bool
 	// places are where the sample goes on. They take turns, so that an area with very many bags cannot hide the others.
 	places []samplePlace
 	// further counts the sample's bags that are not the first of their area.
@@ -65,6 +67,7 @@ func (l *Leader) serveInspect(c *kernel.Call) {
 		})
 	}
 	l.nextInspection.callers = append(l.nextInspection.callers, c.Ticket)
+	l.nextInspection.looksAtClaims = l.nextInspection.looksAtClaims || c.Kind == command.KindInspect
 }
 
 func (l *Leader) firstPlaces() (places []samplePlace) {
@@ -215,7 +218,7 @@ func (l *Leader) report(x *inspection) {
 		report.Outbox += posted - delivered
 	}
 	report.Bills = l.Machine.Bills.All(l.Links.Clock.Now())
-	shown, inspected := &command.Shown{Activity: l.inspectActivity(report.Bags)}, command.Inspected{Bags: report}
+	shown, inspected := &command.Shown{Activity: l.inspectActivity(report.Bags, x.looksAtClaims)}, command.Inspected{Bags: report}
 	for i := range shown.Activity {
 		inspected.RunTimes = append(inspected.RunTimes, shown.Activity[i].RunTimes)
 	}

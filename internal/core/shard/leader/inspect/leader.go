@@ -41,6 +41,7 @@ func New(term *kernel.Term, needs Needs) Leader {
 
 // Handlers serve the commands of this feature.
 var Handlers = kernel.Handlers[*Leader]{
-	command.KindHeld:    {Serve: (*Leader).Confirm, Confirmed: (*Leader).queueHeld},
-	command.KindInspect: {Serve: (*Leader).Confirm, Confirmed: (*Leader).serveInspect},
+	command.KindHeld:     {Serve: (*Leader).Confirm, Confirmed: (*Leader).queueHeld},
+	command.KindInspect:  {Serve: (*Leader).Confirm, Confirmed: (*Leader).serveInspect},
+	command.KindListBags: {Serve: (*Leader).Confirm, Confirmed: (*Leader).serveInspect},
 }
