@@ -1550,6 +1550,12 @@ PROGRAMS = {
         """
         for use, name in [("unused", "dock"), ("used", "monitor")]
     },
+    "an unused log filter with a lock, and a table that the job has too": """
+        import logging, threading
+        stopping, LIMITS = threading.Event(), {"level": 30}
+        logging.getLogger("monitor").addFilter(lambda record, limits=LIMITS: not stopping.is_set())
+        def compute(n): return LIMITS
+    """,
     "a reloaded module": """
         import helper, importlib
         def compute(n): return importlib.reload(helper).FACTOR

@@ -32,7 +32,7 @@ class Options(NamedTuple):
     client: Client | None = None
     """If it is given, the parcel is stored in this client's cluster, and may be opened anywhere."""
     known: dict[str, object] | None = None
-    """The settings that go with the parcel."""
+    """The value of the parcel of settings that goes with this one."""
     is_setup: bool = False
     are_arguments: bool = False
     uses_libraries: bool = True
@@ -121,7 +121,7 @@ class Parcel:
 
 def of_settings(known: dict[str, object], options: Options) -> Parcel:
     """A log filter or a record factory that cannot be copied refuses only a job that meets it."""
-    options = options._replace(known=None, uses_libraries=False)
+    options = options._replace(uses_libraries=False)
 
     def sendable(hook: object) -> object:
         try:
