@@ -155,3 +155,16 @@ func TestSlownessThatFollowsTheWorkMovesItOnlyOnce(t *testing.T) {
 	}
 	require.Len(t, slices.Compact(everSick), 1)
 }
+
+func TestANodeKeepsItsWorkWhileTheOthersHaveNoRoomForIt(t *testing.T) {
+	for lag, isSick := range map[time.Duration]bool{300 * time.Millisecond: false, 900 * time.Millisecond: true} {
+		t.Run(lag.String(), func(t *testing.T) {
+			r := busyCluster(t, 3)
+			r.Net.Latency = 20 * time.Millisecond // as if all had long queues
+			r.work(5 * time.Second)
+			r.delay(r.nodes[1], lag)
+			r.work(10 * time.Second)
+			require.Equal(t, isSick, len(r.sickNodes()) > 0)
+		})
+	}
+}

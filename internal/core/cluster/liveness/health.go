@@ -18,6 +18,8 @@ import (
 const (
 	// Blame must last sickAfter, unless it is for a constant delay.
 	sickAfter = 500 * time.Millisecond
+	// Clients are sent away for blameLasts after the last blame.
+	blameLasts = 2 * time.Second
 	// The clean period starts again from its least after longestProbation of health.
 	leastProbation, longestProbation = 10 * time.Second, 10 * time.Minute
 
@@ -66,9 +68,10 @@ func (ps *Peers) SetProcessors(count int, clock func() time.Duration) {
 // Sickness says why the node is giving up its leaderships and clients, or is empty if it is not.
 func (ps *Peers) Sickness() string { return ps.health.cause }
 
-// Refuges returns, while the node is sick, the addresses that its clients should move to.
+// Refuges returns the addresses that a sick node's clients should move to. There are none once its peers have
+// stopped blaming it, since it then copes with those that are left, or the others have no room for more.
 func (ps *Peers) Refuges() []string {
-	if ps.Sickness() == "" {
+	if ps.Sickness() == "" || ps.node.Awake()-ps.health.blamedAt > blameLasts {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(ps.view.Gateways()), func(addr string) bool {

@@ -10,7 +10,7 @@ import (
 )
 
 // Each node times round trips to its peers, and tells a peer if those to it have grown several times as much as those
-// to the others. So nobody is blamed for its distance, when all are slow, or for one bad link.
+// to the others. So nobody is blamed for its distance, when all are slow, for one bad link, or while the others have no room for its work.
 
 const (
 	// A peer is slow if its figure has grown by slowFactor times the usual growth, and by its distance and slowMargin more.
@@ -129,10 +129,17 @@ func (ps *Peers) compare(p *Peer, measure func(*path) time.Duration, margin time
 	}
 	slices.SortStableFunc(others, func(a, b *Peer) int { return cmp.Compare(growth(a), growth(b)) })
 	usual := others[len(others)/2]
-	if excess < slowFactor*growth(usual) {
+	if !isWorthShedding(excess, growth(usual), slowMargin*ps.view.TimeoutScale()) {
 		return nil
 	}
 	return &Slowness{RoundTrip: int64(measure(&p.health.path)), Usual: int64(measure(&usual.health.path)), Lossy: p.health.path.isLossy()}
+}
+
+// isWorthShedding reports whether a node's work would be better off at others, whose round trips have grown by usual.
+// What more work adds to a queue goes with the square of its length, so the fuller they are, the slower the node must be.
+// Otherwise its work would tip them over, and the verdict would pass from node to node.
+func isWorthShedding(excess, usual, margin time.Duration) bool {
+	return float64(excess) >= slowFactor*float64(usual)*(1+float64(usual)/float64(margin))
 }
 
 // blame returns one of the complaints of a kind about this node if most of its peers have one, or else nil.

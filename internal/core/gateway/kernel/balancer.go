@@ -34,6 +34,9 @@ type Balancer struct {
 	moves []move
 	// moved is set if a client has been asked to move since the last census.
 	moved bool
+	// evacuated counts the clients that Evacuate has sent away. At the usual pace, that would have taken until evacuationPaidAt.
+	evacuated        int
+	evacuationPaidAt time.Duration
 }
 
 type move struct {
