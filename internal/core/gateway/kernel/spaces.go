@@ -44,7 +44,9 @@ func (r *Request) AfterSync(next func()) {
 		switch {
 		case r.ended:
 		case err != nil:
-			r.SuggestMoveToCatalog()
+			if !r.awaitsBusyNodes() {
+				r.SuggestMoveToCatalog()
+			}
 			r.Later(CatalogTimeout, func() { r.AfterSync(next) })
 		default:
 			next()
@@ -56,10 +58,21 @@ func (r *Request) AfterSync(next func()) {
 // that is out of this node's reach. The caller reports the catalog's answer.
 func (r *Request) MoveIfUnanswered() (answered func()) {
 	waiting := true
+	r.moveIf(&waiting)
+	return func() { waiting = false }
+}
+
+func (r *Request) moveIf(waiting *bool) {
 	r.Later(UnreachableAfter*r.Gateway.Cluster.View().TimeoutScale(), func() {
-		if waiting {
+		if *waiting && r.awaitsBusyNodes() {
+			r.moveIf(waiting)
+		} else if *waiting {
 			r.SuggestMoveToCatalog()
 		}
 	})
-	return func() { waiting = false }
+}
+
+// awaitsBusyNodes reports whether no other node would serve the request sooner, since all are only behind.
+func (r *Request) awaitsBusyNodes() bool {
+	return r.Gateway.Cluster.AreOnlyBusy() && r.Gateway.Env.Now()-r.began < BusyUnreachableAfter
 }

@@ -12,18 +12,19 @@ type Room struct {
 	*kernel.Gateway
 	announceSpaces func(done func())
 	resumingDrop   bool
+	lookups        map[string]*lookups
 }
 
 // New returns the room of one gateway. announceSpaces tells the other gateways of its spaces.
 func New(g *kernel.Gateway, announceSpaces func(done func())) *Room {
-	return &Room{Gateway: g, announceSpaces: announceSpaces}
+	return &Room{Gateway: g, announceSpaces: announceSpaces, lookups: map[string]*lookups{}}
 }
 
 // OperationFor returns the operation of a request that reads or changes the catalog.
 func (g *Room) OperationFor(r *wire.Request) kernel.Operation {
 	switch r.Op {
 	case wire.OpSpace:
-		return new(spaceLookup)
+		return &spaceLookup{room: g}
 	case wire.OpBag:
 		return new(bagShow)
 	case wire.OpSetBag:
