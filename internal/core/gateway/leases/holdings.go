@@ -33,6 +33,12 @@ type freshClaims struct {
 	at           time.Duration
 }
 
+// departure is the end of a connection that was told to move.
+type departure struct {
+	holding *holding
+	at      time.Duration
+}
+
 // Holdings are those of one shard.
 type Holdings struct {
 	keeper       *Keeper
@@ -42,8 +48,10 @@ type Holdings struct {
 	fresh []freshClaims
 	// open and closed are the holdings that have something to report. They take turns.
 	open, closed []*holding
-	retries      []retry
-	ended        recentEnds
+	// sentAway wait for a moment before they join the closed ones.
+	sentAway []departure
+	retries  []retry
+	ended    recentEnds
 	reporter
 }
 
@@ -178,13 +186,16 @@ func (s *Holdings) dropListsOfClosed() {
 	}
 }
 
-// Close has the end of the connection reported.
+// Close has the end of the connection reported. A worker that was sent away first gets time to arrive, since
+// its claims then need no timers.
 func (g *Keeper) Close(c *Holder) {
 	if c.holdings == 0 {
 		return
 	}
 	for _, s := range g.holdings {
-		if h := s.byConnection[c.connection]; h != nil {
+		if h := s.byConnection[c.connection]; h != nil && c.State() == command.ConnectionSentAway {
+			s.sentAway = append(s.sentAway, departure{h, g.env.Now()})
+		} else if h != nil {
 			s.retell(h)
 		}
 	}

@@ -18,6 +18,8 @@ const (
 	MostHeartbeats = 8
 	// freshFor is how long a new claim goes without a report at least. Those that last are gathered for as long again.
 	freshFor = 250 * time.Millisecond
+	// arrivesWithin is how long the end of a connection that was sent away goes without a report.
+	arrivesWithin = 250 * time.Millisecond
 )
 
 var (
@@ -42,6 +44,10 @@ func (s *Holdings) hasQueue() bool { return len(s.open)+len(s.closed) > 0 }
 func (g *Keeper) Tick() {
 	queues, beatGap := 0, HeartbeatEvery
 	for _, s := range g.holdings {
+		for len(s.sentAway) > 0 && g.env.Now() >= s.sentAway[0].at+arrivesWithin {
+			s.retell(s.sentAway[0].holding)
+			s.sentAway[0], s.sentAway = departure{}, s.sentAway[1:]
+		}
 		if s.hasQueue() && !s.isReporting {
 			queues++
 		}

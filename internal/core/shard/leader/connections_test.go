@@ -198,3 +198,20 @@ func TestAClaimThatIsReportedTwiceLeavesTheNextOneItsKeeper(t *testing.T) {
 	r.do(command.SettleOne(*command.RequestOf(r.request(&command.Take{})), wire.EndTakeBack, claims[1], ""))
 	require.Equal(t, []uint64{g.connection, claims[1]}, g.do(&command.Heartbeat{Token: g.token}).Claims, "the gateway was not told of the end")
 }
+
+func TestClaimsThatMoveWithTheirWorkerNeedNoTimers(t *testing.T) {
+	r := newRig(t, 1)
+	r.startCampaign(1, 0)
+	claim, g := r.claimAtGateway(wire.Lease{})
+	for range 3 {
+		next := g.next()
+		next.report(command.ConnectionOpen, command.ClaimListed, claim)
+		require.Equal(t, []uint64{g.connection, claim}, g.do(&command.Heartbeat{Token: g.token}).Claims, "the former gateway was not told")
+		g.report(command.ConnectionSentAway, command.ClaimKnown, claim)
+		g = next
+		g.beatFor(limits.DefaultLease)
+		require.Zero(t, r.host.Timers())
+	}
+	g.report(command.ConnectionClosed, command.ClaimKnown, claim)
+	r.requireClaimLasts(limits.DefaultLease)
+}

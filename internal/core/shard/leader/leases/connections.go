@@ -68,7 +68,13 @@ func (l *Leader) serveReport(c *kernel.Call, report *command.Report) {
 	for i := range report.Holdings {
 		h, last := &report.Holdings[i], (*keeper)(nil)
 		for _, secret := range h.Claims {
-			if claim := l.Machine.Claim(secret); claim != nil && l.keep(claim, r, h, &last) {
+			switch claim := l.Machine.Claim(secret); {
+			case claim == nil:
+			case l.keep(claim, r, h, &last, &assign):
+				isLogged = isLogged || last.hasMoved
+				continue
+			case h.State != command.ConnectionOpen && l.keepers.hasLeft(claim, h):
+				isLogged = true // The move must be in the log before this gateway forgets the claim.
 				continue
 			}
 			t := l.attachedTimer(secret)

@@ -33,8 +33,7 @@ type reporter struct {
 	// timers has one entry for each attachment. The first unwoken have yet to be looked at again.
 	timers  []*timer
 	unwoken int
-	// keepers are listed by their connections.
-	keepers map[uint64]*keeper
+	keepers map[keeperName]*keeper
 	// ended are pairs of a connection and a claim that it no longer holds. The gateway has heard of endedBefore earlier ones.
 	ended       []uint64
 	endedBefore uint64
@@ -80,7 +79,7 @@ func (t *timer) detachAll() {
 func (l *Leader) hearReporter(c *kernel.Call, token uint64) *reporter {
 	i := slices.IndexFunc(l.reporters, func(r *reporter) bool { return r.token == token })
 	if i < 0 {
-		r := &reporter{token: l.Env.Random() | 1, heardAt: l.Now(), keepers: map[uint64]*keeper{}}
+		r := &reporter{token: l.Env.Random() | 1, heardAt: l.Now(), keepers: map[keeperName]*keeper{}}
 		l.reporters = append(l.reporters, r)
 		answerGateway(c, r.token, nil)
 		return nil
