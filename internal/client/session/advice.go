@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,25 +28,51 @@ var machineName = sync.OnceValue(func() string {
 func (s *Session) heed(reply *wire.Reply) {
 	s.learn(reply.Addrs)
 	if reply.Redirect {
-		go s.moveTo(reply.Addrs[0], s.conn, s.hello())
+		go s.moveTo(reply.Addrs[0], s.conn, s.numberedHello())
 	}
 }
 
-// moveTo leaves conn for the node at addr, but only after a trial has shown that it would serve this
-// client. So advice that cannot be followed costs no request any time, and no claim its lease.
+// greeted is a connection that a node has accepted, and that the session does not use yet.
+type greeted struct {
+	conn    *connection
+	welcome *wire.Welcome
+}
+
+// moveTo leaves conn for the node at addr, but only once that has accepted this client. So advice that cannot be
+// followed costs no request any time. The greeting lists no claims, or its end would count as the worker's death.
 func (s *Session) moveTo(addr string, conn *connection, hello wire.Hello) {
-	if !s.wouldServe(addr, hello, trialWait) {
+	next, welcome, err := s.open(context.Background(), addr, &hello, trialWait)
+	if err != nil {
 		return
 	}
 	s.mu.Lock()
-	moving := s.conn == conn && s.err == nil
+	moving := s.conn == conn && s.err == nil && welcome.Cluster == s.cluster && s.moves.next == nil
 	if moving {
 		s.prefer([]string{addr}) // the node that it leaves stays last, since both may be cut off
+		s.moves.next = &greeted{next, welcome}
 	}
 	s.mu.Unlock()
 	if moving {
 		s.drop(conn, errAdvised)
+	} else {
+		_ = next.raw.Close()
 	}
+}
+
+// adoptAdvised returns the connection that moveTo has made, or nil.
+func (s *Session) adoptAdvised(ctx context.Context) *connection {
+	s.mu.Lock()
+	defer s.unlockAndFlushLater()
+	next := s.moves.next
+	if s.moves.next = nil; next == nil {
+		return nil
+	}
+	s.nextAddr()
+	if ctx.Err() != nil || s.adopt(next.conn, next.welcome, false, slices.Collect(maps.Keys(s.claims))) != nil {
+		_ = next.conn.raw.Close()
+		return nil
+	}
+	return next.conn
 }
 
 // wouldServe greets the node at addr on a connection of its own, and hangs up.

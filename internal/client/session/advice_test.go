@@ -26,10 +26,12 @@ func TestAnAdvisedSessionMovesWithItsClaimsAndRequests(t *testing.T) {
 		first := n.expect(wire.OpIn)
 
 		n.advise("new:1", true)
-		trial, moved := <-all.accepted, <-all.accepted
-		require.Empty(t, trial.hello.Claims)
+		moved := <-all.accepted
+		require.Empty(t, moved.hello.Claims)
 		require.Equal(t, "new:1", moved.addr)
-		require.Equal(t, claims, moved.hello.Claims)
+		require.Greater(t, moved.hello.Number, n.hello.Number)
+		require.Equal(t, claims, moved.expect(wire.OpPing).Claims)
+		require.Equal(t, 2, all.dialCount(), "a move needs one handshake")
 		again := moved.expect(wire.OpIn)
 		require.Equal(t, first, again)
 		moved.reply(again, wire.Reply{})
@@ -69,7 +71,6 @@ func TestASessionDoesNotGoBackToTheNodeThatSentItToAnotherCutOffOne(t *testing.T
 		waiting := begin(t.Context(), s, wire.Request{Op: wire.OpIn})
 		slow.expect(wire.OpIn)
 		slow.advise("cut off:1", true)
-		<-all.accepted // the trial
 		cutOff := <-all.accepted
 		cutOff.reply(cutOff.expect(wire.OpIn), wire.Reply{Move: true})
 		next := <-all.accepted

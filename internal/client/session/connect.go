@@ -41,6 +41,9 @@ var (
 // rounds. It gives up when ctx ends or trying again cannot help. It follows one
 // redirect, so the next node that answers is used even if those named are out of reach.
 func (s *Session) connect(ctx context.Context) (*connection, error) {
+	if conn := s.adoptAdvised(ctx); conn != nil {
+		return conn, nil
+	}
 	handshake, pause := minHandshake, time.Duration(0)
 	var last error
 	// A silent node is the cluster's trouble only once no other has answered either.
@@ -167,17 +170,10 @@ func refused(err error) bool {
 // outstanding request.
 func (s *Session) tryNext(ctx context.Context, timeout time.Duration, mayRedirect bool) (*connection, error) {
 	s.mu.Lock()
-	addr := s.addrs[0]
-	s.addrs = append(slices.Delete(s.addrs, 0, 1), addr)
-	hello := s.hello()
-	s.connections++
-	hello.Number = s.connections
+	addr, hello := s.nextAddr(), s.numberedHello()
 	var laterClaims []wire.ClaimID
 	hello.Claims, laterClaims = s.splitClaims()
 	s.mu.Unlock()
-	if !s.config.FixedAddrs {
-		hello.Machine = machineName()
-	}
 
 	conn, welcome, err := s.open(ctx, addr, &hello, timeout)
 
@@ -199,6 +195,23 @@ func (s *Session) tryNext(ctx context.Context, timeout time.Duration, mayRedirec
 		return nil, s.unreachable
 	}
 	return conn, nil
+}
+
+// nextAddr returns the node that was tried longest ago, and makes it the last.
+func (s *Session) nextAddr() string {
+	addr := s.addrs[0]
+	s.addrs = append(slices.Delete(s.addrs, 0, 1), addr)
+	return addr
+}
+
+// numberedHello is the greeting of a connection that the session means to use.
+func (s *Session) numberedHello() wire.Hello {
+	hello := s.hello()
+	s.connections++
+	if hello.Number = s.connections; !s.config.FixedAddrs {
+		hello.Machine = machineName()
+	}
+	return hello
 }
 
 // adopt makes conn the session's connection, or follows its redirect.

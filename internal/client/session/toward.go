@@ -25,6 +25,8 @@ type moves struct {
 	// answered is the node that last passed a trial of headToward.
 	answered   string
 	answeredAt time.Duration
+	// next is set from the end of a connection that the session was advised to leave until it has taken up the next.
+	next *greeted
 }
 
 // move leaves the current node, if there is another and c still needs one.

@@ -58,6 +58,7 @@ func (c *Client) ListClaims(r *wire.Request) {
 	case keeper.HasMostArrivals():
 		reply = ErrorReply(leases.ErrManyArrivals)
 	default:
+		c.hasClaimed = true
 		keeper.ResumeClaims(&c.holder, r.Claims)
 	}
 	c.send(r, reply)
