@@ -298,6 +298,11 @@ func (c *Cluster) Resign() (done bool) {
 	return c.resign()
 }
 
+// SaveForRestart follows Resign. It is called each tick until the next start would have little log to replay.
+func (c *Cluster) SaveForRestart() (done bool) {
+	return c.state == nil || c.err != nil || c.host.SaveForRestart()
+}
+
 // resign is Resign for a node that may stay, as a slow one does.
 func (c *Cluster) resign() (done bool) {
 	if c.state == nil || c.err != nil {

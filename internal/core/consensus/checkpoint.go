@@ -58,6 +58,8 @@ type checkpoints struct {
 	// wanted asks for one soon. unsaved is set since tick unsavedSince.
 	wanted, unsaved bool
 	unsavedSince    int
+	// hasAskedToPart is set once SaveForRestart has decided whether one is needed.
+	hasAskedToPart bool
 	// forSnapshots are the replicas whose followers wait for one.
 	forSnapshots []*replica
 	// ended is the tick at which the last one ended, and logBytes the log written when it began.

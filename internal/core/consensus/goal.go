@@ -19,11 +19,16 @@ func (r *replica) noteGoal(m *message) {
 }
 
 // Behind reports whether the group has a voter here that has heard from no leader, or
-// lacks entries that were committed when its leader found it.
+// has yet to apply entries that were committed when its leader found it. Until then it cannot take over, and
+// replaying fills its node's loop. Having them is enough while the store can take no more.
 func (h *Host) Behind(group uint32) bool {
 	r := h.replicas[group]
 	if r == nil || !r.members.votes(r.id) {
 		return false
 	}
-	return r.leader == 0 || r.goal.term >= r.state.Term && r.log.lastIndex() < r.goal.index
+	reached := r.applied.index
+	if h.checkpoints.failing {
+		reached = r.log.lastIndex()
+	}
+	return r.leader == 0 || r.goal.term >= r.state.Term && reached < r.goal.index
 }
