@@ -32,6 +32,8 @@ type call struct {
 	serial uint64
 	// sentOn is the first connection that carried it.
 	sentOn *connection
+	// sentAt is when it was last sent.
+	sentAt time.Duration
 	// orphan is set when nobody waits for the reply.
 	orphan bool
 	// delivers is set on a call of Take, and undelivered once that has won tuples which it may have to undo.
@@ -277,7 +279,7 @@ func (s *Session) send(c *call) {
 		}
 	}
 	s.conn.queue(&c.request)
-	c.request.Fresh = false
+	c.request.Fresh, c.sentAt = false, at
 	s.conn.expectReply(at)
 }
 

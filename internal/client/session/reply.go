@@ -97,6 +97,9 @@ func (s *Session) receive(reply *wire.Reply) {
 	case reply.Final():
 		s.bound = true
 		s.noteServed()
+		if reply.HeldBack || !mayBlock(&c.request) {
+			s.conn.noteReply(c.sentAt)
+		}
 		s.adjustThrottle(c, reply)
 		s.conclude(c, reply)
 		if len(reply.Claims) > 0 {

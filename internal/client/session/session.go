@@ -89,15 +89,17 @@ type Session struct {
 	// shortestLease is in milliseconds, and 0 while all requests have had the default.
 	shortestLease atomic.Uint64
 	spaces        map[string]uint64
-	throttles     map[takeKind]*throttle
-	burst         burstWatch
-	hint          hint
-	recalls       recalls
-	wide          wideBags
-	stamps        stamps
-	slack         slack
-	moves         moves
-	outage        outage
+	// lookUps are closed when the first look-up of their name ends.
+	lookUps   map[string]chan struct{}
+	throttles map[takeKind]*throttle
+	burst     burstWatch
+	hint      hint
+	recalls   recalls
+	wide      wideBags
+	stamps    stamps
+	slack     slack
+	moves     moves
+	outage    outage
 	// receiving is set while the reader takes in a reply, and afterReply is what it must run next.
 	receiving  bool
 	afterReply func()
@@ -134,6 +136,7 @@ func Dial(ctx context.Context, config Config) (*Session, error) {
 		addrs:     slices.Compact(slices.Sorted(slices.Values(config.Addrs))),
 		claims:    map[wire.ClaimID]heldClaim{},
 		spaces:    map[string]uint64{},
+		lookUps:   map[string]chan struct{}{},
 		throttles: map[takeKind]*throttle{},
 	}
 	s.cluster, s.bound = config.cluster, config.cluster != 0
@@ -182,7 +185,7 @@ func (s *Session) SpaceID(ctx context.Context, name string) (uint64, error) {
 	if ok {
 		return id, nil
 	}
-	return s.LookUpSpace(ctx, name)
+	return s.shareLookUp(ctx, name)
 }
 
 // LookUpSpace is SpaceID without the cache: it returns an ID that the name had during this call.

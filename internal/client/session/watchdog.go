@@ -74,6 +74,28 @@ type watchdog struct {
 	answeredAt time.Duration
 	// isHeld is set if the last frame was a receipt.
 	isHeld bool
+	// replyTime is how long replies have lately taken, as of the one at repliedAt.
+	replyTime, repliedAt time.Duration
+}
+
+// noteReply takes the time of a request that waited for no match. It lets replyTime rise at once and fall by halves.
+func (w *watchdog) noteReply(sentAt time.Duration) {
+	w.replyTime, w.repliedAt = max(w.answeredAt-sentAt, w.usualReply(w.answeredAt)/2), w.answeredAt
+}
+
+func (w *watchdog) usualReply(at time.Duration) time.Duration {
+	if at > w.repliedAt+slackMemory {
+		return 0
+	}
+	return w.replyTime
+}
+
+// firstPingAfter is longer while replies are slow. A node that is behind would otherwise get more pings than requests.
+func (w *watchdog) firstPingAfter(at time.Duration) time.Duration {
+	if usual := w.usualReply(at); usual > pingAfter {
+		return min(2*usual, blockedPingEvery)
+	}
+	return pingAfter
 }
 
 func (w *watchdog) isDistant() bool { return w.roundTrip > pingAfter }
@@ -91,11 +113,12 @@ func (c *connection) expectReply(at time.Duration) {
 		c.askedAt = at
 		c.unansweredBytes = len(*c.queued)
 	}
-	c.pingEvery = pingAfter
+	c.pingEvery = c.firstPingAfter(at)
+	due := at + min(c.pingEvery, slowPingEvery)
 	// With nothing else unanswered, an earlier firing would find nothing to do.
-	isNeedless := isFirst && c.pingedAt <= heardAt && c.due < at+pingAfter-postponeStep
-	if isNeedless || c.due > at+pingAfter {
-		c.wakeAt(at+pingAfter, at)
+	isNeedless := isFirst && c.pingedAt <= heardAt && c.due < due-postponeStep
+	if isNeedless || c.due > due {
+		c.wakeAt(due, at)
 	}
 }
 
@@ -161,10 +184,12 @@ func (s *Session) slackFor(conn *connection, at time.Duration) time.Duration {
 
 // nextPing is earlier while there is slack, since the pong is then awaited for longer and the next node is slow too.
 func (s *Session) nextPing(conn *connection, heardAt, at time.Duration) time.Duration {
-	hurried := func(every time.Duration) time.Duration { return max(every-2*s.slack.at(at), slowPingEvery) }
+	hurried := func(every time.Duration) time.Duration {
+		return min(every, max(blockedPingEvery-2*s.slack.at(at), slowPingEvery))
+	}
 	switch {
 	case conn.askedAt > heardAt:
-		return conn.askedAt + pingAfter
+		return conn.askedAt + hurried(conn.firstPingAfter(at))
 	case !s.idle() && conn.isHeld:
 		return heardAt + heldPingAfter
 	case !s.idle() && conn.pingEvery <= slowPingEvery:

@@ -34,6 +34,8 @@ class Stream:
         # Whether the cluster has answered a request, or may have been changed by one.
         self.binds = False
         self._incoming = bytearray()
+        # When each slot's request was sent, unless it may wait for a match.
+        self._sent_at: dict[int, float] = {}
         self._watchdog = Watchdog(clock, max_wait, greeting_seconds)
         self._clock = clock
         if self._watchdog.is_distant:
@@ -42,6 +44,8 @@ class Stream:
     def send(self, request: wire.Message, frame: bytes) -> None:
         self.binds = self.binds or request["op"] not in _HARMLESS
         self.outgoing += frame
+        if not wire.may_block(request):
+            self._sent_at[request["slot"]] = self._clock.now
         self._watchdog.sent(len(frame))
 
     def note_drained(self, left_in_kernel: int) -> None:
@@ -65,7 +69,10 @@ class Stream:
                 took = self._clock.now - self.opened_at
                 self._watchdog.round_trip = min(self._watchdog.round_trip, took)
             messages.append(message)
-            self.binds = self.binds or _is_final(message)
+            if _is_final(message):
+                self.binds = True
+                if (sent_at := self._sent_at.pop(message.get("slot", 0), None)) is not None:
+                    self._watchdog.replied(self._clock.now - sent_at)
         self._watchdog.heard(is_answer=bool(messages), is_held=is_held)
         return messages
 

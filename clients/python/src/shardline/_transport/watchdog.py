@@ -84,6 +84,8 @@ class Watchdog:
         self.round_trip = round_trip
         self._ping_every = _FIRST_PING_AFTER
         self._quiet_since = clock.now
+        # How long replies have lately taken, and when the last of those came.
+        self._reply_seconds, self._replied_at = 0.0, clock.now
         self._unanswered_bytes = 0
         self._pinging = self._is_held = False
         self._pinged_at: float | None = None
@@ -99,6 +101,16 @@ class Watchdog:
             self._quiet_since = self._clock.now
         self._unanswered_bytes += size
         self._ping_every = _FIRST_PING_AFTER
+        if (usual := self._usual_reply()) > _FIRST_PING_AFTER:
+            self._ping_every = min(2 * usual, _BUSY_PING_EVERY)
+
+    def replied(self, took: float) -> None:
+        """Note a reply that waited for no match. While those are slow, pings only add work."""
+        self._reply_seconds = max(took, self._usual_reply() / 2)
+        self._replied_at = self._clock.now
+
+    def _usual_reply(self) -> float:
+        return self._reply_seconds if self._clock.now < self._replied_at + _TIMEOUT_LASTS else 0
 
     def heard(self, is_answer: bool, is_held: bool) -> None:
         """Note input. Receipts and the first parts of a frame are no answer."""
@@ -156,4 +168,5 @@ class Watchdog:
         if every <= _SLOW_PING_EVERY:
             return self._quiet_since + every
         slack = self._pong_timeout.seconds - _LEAST_TIMEOUT
-        return self._clock.on_beat(self._quiet_since + max(every - 2 * slack, _SLOW_PING_EVERY))
+        every = min(every, max(_BUSY_PING_EVERY - 2 * slack, _SLOW_PING_EVERY))
+        return self._clock.on_beat(self._quiet_since + every)
