@@ -296,6 +296,25 @@ def test_a_pause_before_the_ping_is_written_takes_none_of_the_nodes_time(script,
     assert script.until_left() > 0.4
 
 
+def test_a_node_whose_replies_are_slow_gets_few_pings_until_it_is_prompt_again(script):
+    def write(took):
+        script.submit(operations.out("default", ("row", 1), None))
+        request = script.sent_one()
+        script.jump(took)
+        script.reply(request)
+
+    write(1.5)
+    script.sent(pings=True)
+    script.submit(operations.out("default", ("row", 1), None))
+    request = script.sent_one()
+    assert 1 <= script.until_pinged() <= 3.5
+    script.reply(request)
+    for _ in range(5):
+        write(0.001)
+    script.take()
+    assert script.until_pinged() < 0.25
+
+
 def test_slow_pings_fall_on_the_calendars_beat(script):
     script.take()
     beats = []
