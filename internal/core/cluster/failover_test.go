@@ -152,3 +152,23 @@ func TestIdleNodesFallQuiet(t *testing.T) {
 	r.count(0)
 	assert.False(t, r.leader(0).Quiet())
 }
+
+func TestAStoppingNodeGivesItsShardsToThoseThatLeadFewest(t *testing.T) {
+	r := found(t, 3, cluster.Config{})
+	r.Run(time.Second)
+	resign := func(n *testNode) {
+		done := false
+		r.within(200*time.Millisecond, "it has resigned", func() bool {
+			n.Life().Post(func() { done = n.Resign() })
+			return done
+		})
+	}
+	resign(r.nodes[0])
+	r.nodes[0].Kill()
+	r.nodes[0].Start()
+	r.Run(1500 * time.Millisecond)
+	require.Zero(t, r.nodes[0].Stats().Leaders)
+	resign(r.nodes[1])
+	r.Run(100 * time.Millisecond)
+	assert.InDelta(t, 32, r.nodes[0].Stats().Leaders, 1)
+}

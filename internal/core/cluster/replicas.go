@@ -254,27 +254,22 @@ func (r *replica) sampleLoad() {
 	r.commands, r.spreadCommands, r.bulkCommands, r.sampledAt = commands, spread, bulk, now
 }
 
-// handOver starts a transfer to the first of successors, from offset on, that can
-// take it, and reports whether any of them is there to take it.
-func (r *replica) handOver(successors []uint64, offset int) (possible bool) {
-	var able []uint64
-	for i := range successors {
-		if id := successors[(i+offset)%len(successors)]; r.c.mayTakeOver(id) {
-			able = append(able, id)
-		}
-	}
+// handOver starts a transfer to the first of successors that can take it. It returns that one, or
+// the first that is there to take it later, or else zero.
+func (r *replica) handOver(successors []uint64) (heir uint64) {
+	able := slices.DeleteFunc(slices.Clone(successors), func(id uint64) bool { return !r.c.mayTakeOver(id) })
 	if len(able) == 0 {
-		return false
+		return 0
 	}
 	if waits := r.awaitsIndexes(able); waits {
-		return true
+		return able[0]
 	}
 	for _, id := range able {
 		if err := r.c.host.Transfer(r.group, NodeID(id)); err == nil {
-			break
+			return id
 		}
 	}
-	return true
+	return able[0]
 }
 
 func (c *Cluster) mayTakeOver(id uint64) bool {
@@ -285,7 +280,7 @@ func (c *Cluster) mayTakeOver(id uint64) bool {
 func (c *Cluster) onHandover(m *leaders) {
 	for _, l := range m.Leaders {
 		if at, ok := c.ledIndex(l.Group); ok && c.replicas.led[at].term == l.Term {
-			c.replicas.led[at].handOver([]uint64{l.Node}, 0)
+			c.replicas.led[at].handOver([]uint64{l.Node})
 		}
 	}
 }
@@ -312,9 +307,20 @@ func (c *Cluster) resign() (done bool) {
 		c.replicas.resigning, c.copy.urgent = true, true
 		c.peers.BeatSoon()
 	}
+	if len(c.replicas.led) == 0 {
+		return true
+	}
+	// Each goes to the node that leads fewest. When nodes restart in turn, the last would otherwise collect most shards.
+	leads := map[uint64]int{}
+	for _, guess := range c.leaders.groups {
+		leads[uint64(guess.node)]++
+	}
 	done = true
-	for i, r := range slices.Clone(c.replicas.led) {
-		if r.handOver(c.state.Groups[r.group].Holders(), i) {
+	for _, r := range slices.Clone(c.replicas.led) {
+		holders := slices.Clone(c.state.Groups[r.group].Holders())
+		slices.SortStableFunc(holders, func(a, b uint64) int { return leads[a] - leads[b] })
+		if heir := r.handOver(holders); heir != 0 {
+			leads[heir]++
 			done = false
 		}
 	}
