@@ -315,6 +315,16 @@ def test_a_node_whose_replies_are_slow_gets_few_pings_until_it_is_prompt_again(s
     assert script.until_pinged() < 0.25
 
 
+def test_an_answered_request_brings_no_pings_for_one_that_has_long_waited(script):
+    script.take()
+    for _ in range(5):
+        script.until_pinged()
+        script.reply({"slot": 0, "seq": 0})
+    script.submit(operations.out("default", ("row", 1), None))
+    script.reply(script.sent_one())
+    assert script.until_pinged() > 3
+
+
 def test_slow_pings_fall_on_the_calendars_beat(script):
     script.take()
     beats = []

@@ -69,3 +69,17 @@ func TestGoroutinesThatBeginTogetherShareALookUpButNotItsRefusal(t *testing.T) {
 		callers.Wait()
 	})
 }
+
+func TestAnAnsweredRequestBringsNoPingsForOneThatHasLongWaited(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
+		begin(t.Context(), s, wire.Request{Op: wire.OpWait})
+		n.expect(wire.OpWait)
+		time.Sleep(10 * time.Second)
+		before := n.pingCount()
+		for range 20 {
+			answerAfter(t, s, n, time.Millisecond, 1)
+			time.Sleep(2 * time.Second)
+		}
+		require.Equal(t, before, n.pingCount())
+	})
+}

@@ -140,6 +140,8 @@ func (s *Session) checkNode(conn *connection, at time.Duration) (alive bool) {
 		s.slack.renew(at)
 	}
 	if conn.pingedAt <= heardAt {
+		// A request that has been answered no longer hurries the pings for those that wait for a match.
+		conn.pingEvery = max(conn.pingEvery, min(heardAt-s.latestSend(), blockedPingEvery))
 		if due := s.nextPing(conn, heardAt, at); at < due {
 			conn.wakeAt(due, at)
 			return true
@@ -173,6 +175,16 @@ func (s *Session) checkNode(conn *connection, at time.Duration) (alive bool) {
 		return false
 	}
 	return true
+}
+
+// latestSend is when the youngest unanswered request was sent, or 0.
+func (s *Session) latestSend() (at time.Duration) {
+	for _, c := range s.slots {
+		if c.busy {
+			at = max(at, c.sentAt)
+		}
+	}
+	return at
 }
 
 func (s *Session) slackFor(conn *connection, at time.Duration) time.Duration {

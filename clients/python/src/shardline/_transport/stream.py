@@ -34,8 +34,8 @@ class Stream:
         # Whether the cluster has answered a request, or may have been changed by one.
         self.binds = False
         self._incoming = bytearray()
-        # When each slot's request was sent, unless it may wait for a match.
-        self._sent_at: dict[int, float] = {}
+        # When each slot's request was sent, in that order, and whether it may wait for a match.
+        self._unanswered: dict[int, tuple[float, bool]] = {}
         self._watchdog = Watchdog(clock, max_wait, greeting_seconds)
         self._clock = clock
         if self._watchdog.is_distant:
@@ -44,8 +44,9 @@ class Stream:
     def send(self, request: wire.Message, frame: bytes) -> None:
         self.binds = self.binds or request["op"] not in _HARMLESS
         self.outgoing += frame
-        if not wire.may_block(request):
-            self._sent_at[request["slot"]] = self._clock.now
+        if request["seq"]:
+            self._unanswered.pop(request["slot"], None)
+            self._unanswered[request["slot"]] = self._clock.now, wire.may_block(request)
         self._watchdog.sent(len(frame))
 
     def note_drained(self, left_in_kernel: int) -> None:
@@ -71,10 +72,16 @@ class Stream:
             messages.append(message)
             if _is_final(message):
                 self.binds = True
-                if (sent_at := self._sent_at.pop(message.get("slot", 0), None)) is not None:
-                    self._watchdog.replied(self._clock.now - sent_at)
+                self._note_answer(message.get("slot", 0))
         self._watchdog.heard(is_answer=bool(messages), is_held=is_held)
         return messages
+
+    def _note_answer(self, slot: int) -> None:
+        sent_at, may_block = self._unanswered.pop(slot, (0, True))
+        if not may_block:
+            self._watchdog.replied(self._clock.now - sent_at)
+        if self._unanswered:
+            self._watchdog.still_waits(next(reversed(self._unanswered.values()))[0])
 
     def check(self, waiting: bool, holding: bool) -> float:
         """Ping the node or give it up if that is due, and return when to check again."""

@@ -109,6 +109,10 @@ class Watchdog:
         self._reply_seconds = max(took, self._usual_reply() / 2)
         self._replied_at = self._clock.now
 
+    def still_waits(self, since: float) -> None:
+        """Go by the youngest request that is left, and not by the one that has been answered."""
+        self._ping_every = max(self._ping_every, min(self._clock.now - since, _BUSY_PING_EVERY))
+
     def _usual_reply(self) -> float:
         return self._reply_seconds if self._clock.now < self._replied_at + _TIMEOUT_LASTS else 0
 
