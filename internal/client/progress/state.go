@@ -94,6 +94,9 @@ func (s State) forSending() (State, error) {
 	return State{data: data, size: s.size, isHeld: s.isHeld, isEarlier: s.isEarlier}, err
 }
 
+// Size returns how many bytes the state has.
+func (s State) Size() int64 { return s.size }
+
 // Earlier returns the same state, marked as the one before the run's last save, which it takes back.
 func (s State) Earlier() State {
 	s.isEarlier = true

@@ -86,9 +86,11 @@ func programThatKeepsUpSaves(s *shell) {
 func busyFilterCounts(s *shell) {
 	s.add("a")
 	logger := s.write("logger.sh", `exec 3> raw.log; while read line; do echo "$line" >&2; echo "$line" >&3; done`)
+	noter := s.write("noter.sh", `while read line; do echo > note; done`)
 	for filter, isReady := range map[string]string{
 		`{ sleep 3600; sed s/a/b/; }`: `pgrep -s 0 -r S -f '^sleep 3600' > /dev/null`,
 		"sh " + logger:                `[ -s raw.log ]`,
+		"sh " + noter:                 `[ -s note ]`,
 	} {
 		compute := `echo result; until ` + isReady + `; do sleep 0.05; done; printf lacking > state; shardline save state; pkill -s 0 -f '^sleep 3600'`
 		worker := s.start("work", jobs, "--limit", "1", "--tries", "9", "--signal-grace", "0", "--", s.script(`set +e; { `+compute+`; } | `+filter+`; exit 1`))

@@ -13,24 +13,24 @@ import (
 // went on. The next step then usually fails. So the version before it is kept, and saved again if the run fails by itself.
 type captures struct {
 	// progress refuses a version that may not be saved now. run is what it has last returned.
-	progress func() (*progress.Run, error)
+	progress func() (permit, error)
 	run      *progress.Run
 	// last is the newest version, and before the one that it replaced, if it was written in place. Either may be nil.
 	last, before *progress.State
 }
 
 func (c *captures) take(version io.Reader, wasRenamed bool) error {
+	var state progress.State
 	run, err := c.progress()
+	if err == nil {
+		state, err = run.copy(version)
+	}
 	if err == errHasFilter { //nolint:errorlint // errors.Is would match any error of that code.
 		return restart.NotNow{Reason: err} // It may be only a passing pipeline, such as a test with grep.
 	} else if err != nil {
 		return err
 	}
-	c.run = run
-	state, err := progress.Copy(version)
-	if err != nil {
-		return err
-	}
+	c.run = run.Run
 	switch err := run.Save(state.Share().Held()); {
 	case err != nil:
 		state.Discard()

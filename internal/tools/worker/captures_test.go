@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"math"
 	"os"
 	"strings"
 	"testing"
@@ -20,7 +21,7 @@ func (noSaves) CheckSaves() error { return nil }
 func TestAStopWithinTheGraceTakesNothingBack(t *testing.T) {
 	unstopped, stop := context.WithCancel(t.Context())
 	run := progress.NewSaver(noSaves{}).Run(progress.Claim{}, progress.Start{SignalGrace: time.Hour, Unstopped: unstopped})
-	c := captures{progress: func() (*progress.Run, error) { return run, nil }}
+	c := captures{progress: func() (permit, error) { return permit{run, math.MaxInt64}, nil }}
 	c.keepWhole(progress.Bytes([]byte("older")))
 	require.NoError(t, c.take(strings.NewReader("in place"), false))
 	c.takeBack()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -69,25 +70,51 @@ func (r *running) begin(handling context.Context, output *cappedOutput) {
 
 func (r *running) end() { r.begin(nil, nil) } //nolint:staticcheck // No job is running.
 
+// permit lets a run save one state.
+type permit struct {
+	*progress.Run
+	// largest is the size above which the state cannot be the work of a pipe's reader, which is then taken for a filter.
+	largest int64
+}
+
+// copy reads the state.
+func (p permit) copy(source io.Reader) (progress.State, error) {
+	if p.largest < math.MaxInt64 { // A restart file that is refused is offered again and again.
+		source = io.LimitReader(source, p.largest+1)
+	}
+	state, err := progress.Copy(source)
+	if err == nil && state.Size() > p.largest {
+		state.Discard()
+		return progress.State{}, errHasFilter
+	}
+	return state, err
+}
+
 // progressOf returns the saves of the job with this claim, if that may save now.
-func (r *running) progressOf(claim string) (*progress.Run, error) {
+func (r *running) progressOf(claim string) (permit, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.handling == nil {
-		return nil, errNotRunning
+		return permit{}, errNotRunning
 	}
 	switch job, _ := loop.JobOf(r.handling); {
 	case loop.IsBatch(r.handling):
-		return nil, loop.ErrBatchSaves
+		return permit{}, loop.ErrBatchSaves
 	case job.Handle().String() != claim:
-		return nil, errNotRunning
+		return permit{}, errNotRunning
 	case r.output != nil && r.output.hasPrinted():
-		return nil, errHasPrinted
-	case r.output != nil && r.output.hasFilter():
-		return nil, errHasFilter
+		return permit{}, errHasPrinted
+	}
+	largest := int64(math.MaxInt64)
+	if r.output != nil {
+		largest = r.output.largestState()
+	}
+	if largest < 0 {
+		return permit{}, errHasFilter
 	}
 	r.saves = true
-	return loop.ProgressOf(r.handling)
+	run, err := loop.ProgressOf(r.handling)
+	return permit{run, largest}, err
 }
 
 func (r *running) follow(file *restart.File) {
@@ -137,7 +164,7 @@ func (w *worker) save(ctx context.Context, save gate.Save) error {
 	if err != nil {
 		return err
 	}
-	state, err := progress.Copy(save.State)
+	state, err := run.copy(save.State)
 	if save.Hold || !w.Persistent {
 		state = state.Held()
 	}
@@ -153,7 +180,7 @@ func (w *worker) save(ctx context.Context, save gate.Save) error {
 }
 
 // awaitProgress allows for a child that has started a queued job before the loop has called the handler for it.
-func (s *slot) awaitProgress(ctx context.Context, claim string) (*progress.Run, error) {
+func (s *slot) awaitProgress(ctx context.Context, claim string) (permit, error) {
 	for {
 		c := s.child.Load()
 		mayFollow := c != nil && c.hasQueue()

@@ -11,7 +11,6 @@ import (
 	"syscall"
 
 	"github.com/shardline/shardline/internal/client/loop"
-	"github.com/shardline/shardline/internal/client/progress"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/tools/worker/process"
 	"github.com/shardline/shardline/internal/tools/worker/restart"
@@ -111,7 +110,7 @@ func (w *worker) resumeProgram(handling context.Context, cmd *exec.Cmd, scratch 
 	state.log = func(why string) { w.logf(job.Tuple, "%s was not saved: %s", w.StateFiles[0], why) }
 	claim := job.Handle().String()
 	_, _ = w.slots[slot].running.progressOf(claim) // This shows that the job saves.
-	state.captures.progress = func() (*progress.Run, error) { return w.slots[slot].running.progressOf(claim) }
+	state.captures.progress = func() (permit, error) { return w.slots[slot].running.progressOf(claim) }
 	state.file, err = w.restarts.Follow(scratch, w.StateFiles, state.captures.take, state.noteRefusal)
 	if err != nil {
 		state.captures.close()

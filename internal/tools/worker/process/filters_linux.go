@@ -1,6 +1,7 @@
 package process
 
 import (
+	"math"
 	"os"
 	"slices"
 	"strconv"
@@ -9,13 +10,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// HasFilter reports whether a program passes its output to this pipe through a filter such as sed, which may hold some of it back.
+// LargestState returns the size of state up to which a program does not seem to pass its output to this pipe through a filter
+// such as sed, which may hold some of it back. That is -1 if it surely does.
 //
 // A filter reads a pipe that another process still writes, and keeps up with it. A program that is fed its input leaves a backlog
-// instead, or has written the state itself. A loop of the shell, or xargs, has children and leaves the printing to them. Those share
+// instead, or has itself written as much as the state. A loop of the shell, or xargs, has children and leaves the printing to them. Those share
 // its input, and are filters while they wait for that, or if none who shares it has written a byte, so that the state is another's.
 // And tee passes everything on at once.
-func HasFilter(program int, output *os.File, log *ErrorOutput) bool {
+func LargestState(program int, output *os.File, log *ErrorOutput) int64 {
 	type stage struct {
 		pid     int
 		in, out string
@@ -33,6 +35,7 @@ func HasFilter(program int, output *os.File, log *ErrorOutput) bool {
 	}
 	visit(program, "")
 	var outputs []string
+	largest := int64(math.MaxInt64)
 	raw, _ := output.SyscallConn()                                                                // The file is not nil.
 	_ = raw.Control(func(pipe uintptr) { outputs = append(outputs, descriptorOf("self", pipe)) }) // It may be closed.
 	for i := 0; i < len(outputs); i++ {
@@ -44,12 +47,12 @@ func HasFilter(program int, output *os.File, log *ErrorOutput) bool {
 			case !s.isHead && !awaitsInput(s.pid) && slices.ContainsFunc(stages, sharesInputAndWrites) || hasBacklog(s.pid):
 			case statOf(s.pid).Comm == "tee":
 				outputs = append(outputs, s.in)
-			case !mayHaveSaved(s.pid, log):
-				return true
+			default:
+				largest = min(largest, mostSavedBy(s.pid, log))
 			}
 		}
 	}
-	return false
+	return largest
 }
 
 func descriptorOf(process string, number uintptr) string {
@@ -63,9 +66,9 @@ func awaitsInput(pid int) bool {
 	return strings.HasPrefix(string(call), strconv.Itoa(unix.SYS_READ)+" 0x0 ")
 }
 
-// mayHaveSaved reports whether a process has written more than the job's error output and its own open files can account for.
-// A filter that keeps a log has not.
-func mayHaveSaved(pid int, log *ErrorOutput) bool {
+// mostSavedBy returns how much more a process has written than the job's error output and its own open files can account for.
+// That is -1 if it has written no more, like a filter that keeps a log.
+func mostSavedBy(pid int, log *ErrorOutput) int64 {
 	unexplained, folder := writtenBy(pid), "/proc/"+strconv.Itoa(pid) // It is read first, since the others only grow.
 	descriptors, _ := os.ReadDir(folder + "/fdinfo")                  // The process may be gone.
 	for _, descriptor := range descriptors {
@@ -73,7 +76,10 @@ func mayHaveSaved(pid int, log *ErrorOutput) bool {
 			unexplained -= max(numberIn(info, "pos:"), 0)
 		}
 	}
-	return unexplained > 0 && unexplained > log.Size()
+	if unexplained -= log.Size(); unexplained <= 0 {
+		return -1
+	}
+	return unexplained
 }
 
 // writtenBy returns how many bytes a process and the children that it has outlived have written, or -1 if that is hidden.

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"math"
 	"os"
 	"syscall"
 	"time"
@@ -62,5 +63,5 @@ func PeakBelow(int, time.Duration) int64 { return 0 }
 // ResetPeak does nothing here.
 func ResetPeak(int) {}
 
-// HasFilter cannot see a program's pipes here.
-func HasFilter(int, *os.File, *ErrorOutput) bool { return false }
+// LargestState cannot see a program's pipes here.
+func LargestState(int, *os.File, *ErrorOutput) int64 { return math.MaxInt64 }
