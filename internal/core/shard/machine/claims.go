@@ -281,6 +281,9 @@ func (m *Machine) handBack(claim *Claim, bag store.BagKey, note wire.Note, delay
 	} else {
 		seq = m.insert(bag, 1, claim.Tuple)
 		if comebacks > 0 {
+			if m.Version() >= wire.Version7 {
+				comebacks = m.Returned.Join(bag, seq, comebacks)
+			}
 			m.Returned.Mark(bag, seq, seq+1, comebacks)
 		}
 	}

@@ -119,3 +119,20 @@ func (st *State) Load(records []Record) {
 func (st *State) Mark(bag store.BagKey, first, end uint64, comebacks uint8) {
 	st.add(bag, returnedSpan{first, end, comebacks})
 }
+
+// mostJoinedComebacks is as far as Join raises a job's count, which leaves it as many again.
+const mostJoinedComebacks = 8
+
+// Join returns the count with which to Mark a job. The jobs of a wave of preemptions are neighbours, but their counts differ.
+// So once the lists are half full, a job and the span before it both get the higher one, and share that span.
+func (st *State) Join(bag store.BagKey, number uint64, comebacks uint8) uint8 {
+	list := st.byBag[bag]
+	if st.spans < returnedSpans/2 || len(list) == 0 {
+		return comebacks
+	}
+	if last := &list[len(list)-1]; last.End == number && max(last.Comebacks, comebacks) <= mostJoinedComebacks {
+		last.Comebacks = max(last.Comebacks, comebacks)
+		return last.Comebacks
+	}
+	return comebacks
+}

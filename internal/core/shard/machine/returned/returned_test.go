@@ -27,3 +27,20 @@ func TestAFullListOfReturnedJobsDoesNotGrow(t *testing.T) {
 	require.Equal(t, []returnedSpan{{10, 11, 1}, {20, 21, 1}, {22, 23, 1}}, r.byBag["bag"][:3])
 	require.EqualValues(t, returnedSpans, r.spans)
 }
+
+func TestAWaveOfJobsWithDifferentCountsIsListedWhole(t *testing.T) {
+	const jobs = 300_000
+	r, count := &State{}, func(number uint64) uint8 {
+		if number%1000 == 0 {
+			return 16
+		}
+		return uint8(1 + number%3)
+	}
+	for number := range uint64(jobs) {
+		r.Mark("bag", number, number+1, r.Join("bag", number, count(number)))
+	}
+	for number := range uint64(jobs) {
+		got := r.Remove("bag", command.Span{First: number, End: number + 1})
+		require.True(t, got >= count(number) && got <= max(count(number), 3), number)
+	}
+}
