@@ -73,12 +73,10 @@ type put struct {
 }
 
 func (p *put) run(ctx context.Context) error {
-	if p.isState {
-		if err := p.awaitTurn(ctx); err != nil {
-			return err
-		}
-	}
 	first, err := p.read()
+	if err == nil && p.isState {
+		err = p.awaitTurn(ctx)
+	}
 	if err != nil {
 		return err
 	}

@@ -51,7 +51,11 @@ type Turn struct {
 	Wait func(expected time.Duration) error
 }
 
+// awaitTurn follows the reading of the first piece.
 func (p *put) awaitTurn(ctx context.Context) error {
+	if p.value.Size < limits.PieceBytes {
+		p.turn.Size = int64(p.value.Size)
+	}
 	for p.Session.ClusterVersion() >= wire.Version7 {
 		reply, err := p.call(ctx, wire.Request{Op: wire.OpAskTurn, Space: p.space, ForClaim: p.claim, Value: &wire.Value{Size: uint64(p.turn.Size)}})
 		if err == nil && !reply.Changed && p.turn.Wait != nil {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -140,7 +141,7 @@ func (h *Host) releaseLog() {
 	for _, r := range h.inOrder() {
 		r.log.compact(r.log.lastBelow(keepFrom))
 	}
-	h.log.Release(keepFrom, replayFrom)
+	h.log.Release(min(keepFrom, cmp.Or(h.logged.pinned, keepFrom)), replayFrom)
 }
 
 // firstFreshSegment returns the segment before which unapplied entries are copied forward. It allows

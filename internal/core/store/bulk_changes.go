@@ -11,6 +11,8 @@ type bulkChanges struct {
 	added []bulkRecord
 	// freed has the numbers of earlier records.
 	freed []uint64
+	// logged says where those of added lie whose values were left in the log.
+	logged []loggedRecord
 }
 
 // bulkRecord has no value once it has been freed.
@@ -72,6 +74,7 @@ func (sp *space) freeBulk(number uint64) {
 
 func (sp *space) captureBulk() bulkChanges {
 	sp.bulk, sp.savingBulk = bulkChanges{}, sp.bulk
+	sp.savingBulk.locateLogged()
 	return sp.savingBulk
 }
 
@@ -94,7 +97,8 @@ func (h home) bulkRange(space, first, end uint64) edit {
 // unsaveBulk takes back the changes of a checkpoint that has failed.
 func (sp *space) unsaveBulk(older bulkChanges) {
 	newer := sp.bulk
-	sp.bulk = bulkChanges{added: slices.Concat(older.added, newer.added)}
+	sp.bulk = bulkChanges{added: slices.Concat(older.added, newer.added), logged: slices.Concat(older.logged, newer.logged)}
+	sp.chargeRecords(loggedRecordBytes * len(older.logged))
 	for _, r := range older.added {
 		sp.chargeRecords(addedBytes + cap(r.value))
 	}
@@ -141,7 +145,7 @@ func (r *capturedRecords) appendBulk(edits []edit) []edit {
 	edits = appendBulkDeletions(edits, keys.home, keys.space, r.deleted)
 	for _, record := range r.bulk.added {
 		if record.value != nil {
-			edits = append(edits, edit{key: keys.of(record.number), value: record.value})
+			edits = append(edits, edit{key: keys.of(record.number), value: record.value, logged: r.bulk.findLogged(record.number)})
 		}
 	}
 	return edits

@@ -151,19 +151,6 @@ func (l *leader) keepRoomForRecord(bytes int) {
 	}
 }
 
-// piecesShare is the divisor of Host.MemoryBytes for the pieces that a node's leaders have proposed and not applied.
-// The node has each several times, and follows twice as many.
-const piecesShare = 32
-
-// hasRoomForPiece always lets a shard have one, so that those without a majority hold up no others.
-func (l *leader) hasRoomForPiece() bool {
-	bytes := 0
-	for _, other := range l.host.leaders {
-		bytes += other.log.pieceBytes
-	}
-	return l.log.pieceBytes == 0 || bytes < threshold.Of(l.host.memoryBytes()/piecesShare, 1)
-}
-
 // useReserve reports whether a space may claim more although the share is full, and then counts that.
 func (h *Host) useReserve(space uint64, bytes int) bool {
 	m, share := &h.memory, h.memoryBytes()/claimsShare
