@@ -1,25 +1,25 @@
 package store
 
+import (
+	"maps"
+	"slices"
+)
+
 // MeasureSpaces estimates, off the loop, the bytes that each space takes in the checkpoints of all shards.
 func (e *Engine) MeasureSpaces(done func(bytes map[uint64]uint64)) {
 	e.recall()
-	homes := map[uint64][]home{}
+	spaces := map[home][]uint64{}
 	for _, shard := range e.shards {
-		for space := range shard.spaces {
-			homes[space] = append(homes[space], shard.home)
+		if len(shard.spaces) > 0 {
+			spaces[shard.home] = slices.Collect(maps.Keys(shard.spaces))
 		}
 	}
-	bytes := map[uint64]uint64{}
+	var bytes map[uint64]uint64
 	e.env.Go(func() {
-		for space := range homes {
-			for _, h := range homes[space] {
-				for _, k := range spaceKinds {
-					prefix := h.key(k, space)
-					size, _ := e.disk.db.EstimateDiskUsage(prefix, prefixEnd(prefix)) // a table that cannot be read counts as empty
-					bytes[space] += size
-				}
-			}
-		}
+		bytes = measureSpaces(spaces, func(key, end []byte) uint64 {
+			size, _ := e.disk.db.EstimateDiskUsage(key, end) // a table that cannot be read counts as empty
+			return size
+		})
 	}, func() { done(bytes) })
 }
 
