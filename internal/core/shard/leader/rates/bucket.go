@@ -42,6 +42,7 @@ func (l *Leader) fill(b *bag, returned int64) {
 		b.bucket.level = max(min(level+float64(returned), most), -1-b.PerSecond*longestDebt.Seconds())
 	}
 	b.bucket.filledAt = now
+	l.wake(b)
 }
 
 func (l *Leader) serveAsk(c *kernel.Call) {

@@ -30,8 +30,8 @@ type Leader struct {
 
 	bySpace map[uint64][]policy.Rate
 	byBag   map[store.BagKey]*bag
-	// all are in a fixed order.
-	all []*bag
+	// all are in a fixed order. awake are those that a tick may have work for, so that an unused rate costs nothing.
+	all, awake []*bag
 	// early are the asks for rates that this leader has not heard of.
 	early []waitingAsk
 	// lifted are the second copies whose rate has ended while they waited.
@@ -59,6 +59,7 @@ type bag struct {
 	ownShare ownShare
 	borrowed borrowed
 	permits
+	isAwake bool
 }
 
 // New begins a term.
@@ -96,6 +97,7 @@ func (l *Leader) Follow(space uint64, rates []policy.Rate) {
 		}
 		l.fill(b, 0)
 		b.Rate, kept[b] = rate, true
+		l.wake(b)
 	}
 	l.all = slices.DeleteFunc(l.all, func(b *bag) bool {
 		isLifted := b.key.Space() == space && !kept[b]
@@ -130,10 +132,25 @@ func (l *Leader) Tick() {
 	for _, each := range lifted {
 		each.done(true)
 	}
-	for _, b := range l.all {
+	awake := l.awake
+	l.awake = nil
+	for _, b := range awake {
+		if l.byBag[b.key] != b { // Its rate has ended.
+			continue
+		}
 		l.giveOut(b)
 		l.borrow(b)
 		l.tickPermits(b)
+		if b.isAwake = false; len(b.bucket.asks) > 0 || l.wantsLoans(b) || !b.permits.isIdle() {
+			l.wake(b)
+		}
+	}
+}
+
+// wake follows whatever may give a bag's next tick work. A bucket needs no tick to fill.
+func (l *Leader) wake(b *bag) {
+	if !b.isAwake {
+		b.isAwake, l.awake = true, append(l.awake, b)
 	}
 }
 

@@ -31,6 +31,10 @@ type permits struct {
 	copies  []waitingCopy
 }
 
+func (p *permits) isIdle() bool {
+	return len(p.lots)+len(p.asking)+len(p.copies) == 0 && p.returned == 0
+}
+
 type lot struct {
 	count int
 	endAt time.Duration
@@ -75,6 +79,7 @@ func (l *Leader) Spend(key store.BagKey, jobs int) {
 		}
 	}
 	b.returned -= int64(jobs)
+	l.wake(b)
 }
 
 // Want says that claims wait for so many permits. It must be repeated for as long as they do.
@@ -84,6 +89,7 @@ func (l *Leader) Want(key store.BagKey, jobs int) {
 		return
 	}
 	b.wantedAt = l.Now()
+	l.wake(b)
 	keeper := l.keeperOf(b)
 	if slices.ContainsFunc(b.asking, func(c *link.Call) bool { return c.Shard() == keeper }) {
 		return
@@ -108,6 +114,7 @@ func (l *Leader) keeperOf(b *bag) uint32 {
 
 // receive takes in permits. Those that were held up would come together with later ones, so they go back, unless the way is always so slow.
 func (l *Leader) receive(b *bag, count int, onTheWay time.Duration) {
+	l.wake(b)
 	wasLate := b.wasLate
 	if b.wasLate = onTheWay > permitLife; b.wasLate && !wasLate {
 		b.returned += int64(count)
@@ -123,7 +130,10 @@ func (l *Leader) stopAsking(b *bag, isNeedless func(shard uint32) bool) {
 		if !isNeedless(c.Shard()) {
 			return false
 		}
-		l.Links.Withdraw(c, func(a *command.Answer) { b.returned += int64(a.Outcome.Count) })
+		l.Links.Withdraw(c, func(a *command.Answer) {
+			b.returned += int64(a.Outcome.Count)
+			l.wake(b)
+		})
 		return true
 	})
 }
@@ -136,6 +146,7 @@ func (l *Leader) AwaitCopy(key store.BagKey, done func(mayStart bool)) {
 		return
 	}
 	b.copies = append(b.copies, waitingCopy{done, l.Now() + copyWait})
+	l.wake(b)
 	l.serveCopies(b)
 }
 

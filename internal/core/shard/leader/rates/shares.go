@@ -76,11 +76,15 @@ func (l *Leader) shareOf(b *bag) float64 {
 	return float64(k.count) / float64(l.Links.View().Shards)
 }
 
-// borrow renews the loans for as long as the bucket is asked, or has yet to gain its next permit.
+// wantsLoans holds for as long as the bucket is asked, or has yet to gain its next permit.
+func (l *Leader) wantsLoans(b *bag) bool {
+	return l.Now() < b.borrowed.neededUntil || b.bucket.level < 1 && (l.Shard == b.Home || b.borrowed.count > 0)
+}
+
+// borrow renews the loans of a shared bag.
 func (l *Leader) borrow(b *bag) {
 	k, now := &b.borrowed, l.Now()
-	isFilling := b.bucket.level < 1 && (l.Shard == b.Home || k.count > 0)
-	if !isFilling && now >= k.neededUntil || !l.isShared(b) {
+	if !l.wantsLoans(b) || !l.isShared(b) {
 		return
 	}
 	if k.loans == nil {
