@@ -53,3 +53,5 @@ The host was busy in the later large run and in the earlier wave. The neighbour'
 The million slots with saves ran too, but a time limit ended both audits, and so they printed no figures.
 
 A bag widens only by its number of tuples, so a campaign of under a million jobs has all its small states on one shard. That is not mended.
+
+[The cost of a small save](the-cost-of-a-small-save.md) has since ended the compactions of replaced states.
