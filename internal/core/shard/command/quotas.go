@@ -1,6 +1,8 @@
 package command
 
 import (
+	"slices"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -35,6 +37,37 @@ type Booking struct {
 // IsBefore reports whether another of the same shard replaces c.
 func (c *Booking) IsBefore(other *Booking) bool {
 	return c.Term < other.Term || c.Term == other.Term && c.Serial < other.Serial
+}
+
+// ChangesSince returns what the log needs of c after an earlier booking of the same spaces, or else c itself. Such
+// changes need version 7. Their Sizes begin with the zero Size, and then have only those that differ.
+func (c *Booking) ChangesSince(earlier *Booking) *Booking {
+	if !slices.EqualFunc(c.Sizes, earlier.Sizes, func(a, b Size) bool { return a.Space == b.Space }) {
+		return c
+	}
+	changes := &Booking{Shard: c.Shard, Term: c.Term, Serial: c.Serial, Sizes: Sizes{{}}}
+	for i, size := range c.Sizes {
+		if size != earlier.Sizes[i] {
+			changes.Sizes = append(changes.Sizes, size)
+		}
+	}
+	return changes
+}
+
+// After undoes ChangesSince. The result shares no memory with either.
+func (c *Booking) After(earlier *Booking) Booking {
+	whole := *c
+	if len(c.Sizes) == 0 || c.Sizes[0] != (Size{}) {
+		whole.Sizes = slices.Clone(c.Sizes)
+		return whole
+	}
+	whole.Sizes = slices.Clone(earlier.Sizes)
+	for i, changes := 0, c.Sizes[1:]; i < len(whole.Sizes) && len(changes) > 0; i++ {
+		if whole.Sizes[i].Space == changes[0].Space {
+			whole.Sizes[i], changes = changes[0], changes[1:]
+		}
+	}
+	return whole
 }
 
 // Booked answers a Booking.

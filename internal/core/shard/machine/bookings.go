@@ -10,9 +10,7 @@ import (
 
 // book only keeps a shard's booking for later leaders, since it is they who add the bookings up.
 func (m *Machine) book(c *command.Booking) {
-	kept := *c
-	kept.Sizes = slices.Clone(c.Sizes)
-	m.ledger.bookings[c.Shard] = kept
+	m.ledger.bookings[c.Shard] = c.After(new(m.Booking(c.Shard)))
 }
 
 // Booking returns the latest of a shard, which is empty if it has made none.

@@ -86,6 +86,9 @@ func (l *Leader) Tick() {
 		l.isDue = l.isDue || l.Now()-l.bookedAt >= l.scaled(bookEvery)
 	}
 	for _, a := range l.all {
+		if a.sentBytes == 0 && len(a.waiting)+len(a.left) == 0 && !a.isUnsized {
+			continue
+		}
 		a.handOver()
 		a.tickAsks()
 		if l.isTooOldForClaims(a.followedAt) {

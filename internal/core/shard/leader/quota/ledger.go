@@ -46,8 +46,15 @@ type spaceTotal struct {
 }
 
 func (g *ledger) enter(booking heardBooking) {
-	g.add(booking.Sizes, 1)
-	g.add(g.byShard[booking.Shard].Sizes, -1)
+	added, removed := booking.Sizes, g.byShard[booking.Shard].Sizes
+	for ; len(added) > 0 && len(removed) > 0; added, removed = added[1:], removed[1:] {
+		if added[0] != removed[0] { // Most spaces are as they were.
+			g.add(added[:1], 1)
+			g.add(removed[:1], -1)
+		}
+	}
+	g.add(added, 1)
+	g.add(removed, -1)
 	g.byShard[booking.Shard] = booking
 }
 
@@ -90,7 +97,8 @@ func (g *ledger) review(now, silence time.Duration) {
 	}
 }
 
-func (g *ledger) totalsBeside(booking *command.Booking, now time.Duration) (totals []command.Total) {
+func (g *ledger) totalsBeside(booking *command.Booking, now time.Duration) []command.Total {
+	totals := make([]command.Total, 0, len(booking.Sizes))
 	for _, own := range booking.Sizes {
 		total := g.bySpace[own.Space]
 		totals = append(totals, command.Total{
@@ -121,9 +129,14 @@ func (l *Leader) serveBooking(c *kernel.Call, asked *command.Booking) {
 	}
 	booked := &command.Booked{Totals: g.totalsBeside(asked, l.Now()), Silent: g.silent, IsEarly: g.isEarly}
 	c.Note = &command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: wire.Append(nil, booked)}
-	if repeats(asked, latest) && repeats(asked, l.Machine.Booking(asked.Shard)) {
+	applied := l.Machine.Booking(asked.Shard)
+	switch isSettled := repeats(&latest, applied); {
+	case isSettled && repeats(asked, latest):
 		l.Confirm(c)
-	} else {
+	case isSettled && l.Machine.Version() >= wire.Version7: // Whatever is still in the log leaves the booking as it is now.
+		c.Become(asked.ChangesSince(&applied))
+		fallthrough
+	default:
 		l.Propose(c)
 	}
 }
