@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -61,6 +62,8 @@ type committed struct {
 type batch struct {
 	loan  *store.Loan
 	parts []batchPart
+	// leastWeight is that of the entries which have been applied.
+	leastWeight int
 	// mu is held while the work runs, which ends early once isRecalled is set.
 	mu         sync.Mutex
 	isRecalled atomic.Bool
@@ -135,7 +138,7 @@ func (r *replica) catchUp() {
 	}
 	for _, e := range r.backlog {
 		if !r.store.IsDead() && !r.store.Failed() {
-			r.applyNow(e.index, e.data)
+			r.host.node.NoteWork(r.applyNow(e.index, e.data))
 		}
 	}
 	r.shortenBacklog(len(r.backlog))
@@ -148,7 +151,7 @@ func (h *Host) startBatch() {
 		return
 	}
 	f.hasTicked = false
-	b, shards := new(batch), []*store.Shard(nil)
+	b, shards := &batch{leastWeight: math.MaxInt}, []*store.Shard(nil)
 	for _, r := range slices.Clone(f.behind) {
 		if !r.store.MayBeLent() {
 			r.catchUp()
@@ -174,23 +177,23 @@ func (b *batch) run() {
 	defer b.mu.Unlock()
 	for i := range b.parts {
 		for part := &b.parts[i]; part.applied < len(part.entries); part.applied++ {
-			if b.isRecalled.Load() || b.loan.NeedsLoop() || !part.replica.applyOffLoop(part.entries[part.applied]) {
+			if b.isRecalled.Load() || b.loan.NeedsLoop() || !b.apply(part.replica, part.entries[part.applied]) {
 				return
 			}
 		}
 	}
 }
 
-// applyOffLoop reports false if the store has failed. A failed read looks like a missing tuple, so the rest of
+// apply reports false if the store has failed. A failed read looks like a missing tuple, so the rest of
 // its command may well panic. The node then ends as for any failure. Other panics go on.
-func (r *replica) applyOffLoop(e committed) (ok bool) {
+func (b *batch) apply(r *replica, e committed) (ok bool) {
 	defer func() {
 		if ok = !r.store.Failed(); !ok {
 			_ = recover()
 		}
 	}()
 	if !r.store.Failed() {
-		r.applyNow(e.index, e.data)
+		b.leastWeight = min(b.leastWeight, r.applyNow(e.index, e.data))
 	}
 	return
 }
@@ -214,5 +217,6 @@ func (h *Host) recall() {
 		}
 		f.hasTicked = f.hasTicked || part.applied < len(part.entries)
 	}
+	h.node.NoteWork(b.leastWeight)
 	b.loan.End()
 }

@@ -139,3 +139,24 @@ func TestAFollowerCatchesUpWithoutWaitingForTheDisk(t *testing.T) {
 	f.replica.Lead(2)
 	require.Empty(t, f.probe(key))
 }
+
+// Gateways keep their loads to a trickle while a node says that it has small requests.
+func TestAFollowerWeighsAnEntryOfColumnsOnceItIsApplied(t *testing.T) {
+	const count = 5000
+	var rows []byte
+	for n := range count {
+		rows = append(rows, encode("cell", 1<<20+n, 7)...)
+	}
+	blocks, rest := new(tuple.Transposer).Append(nil, rows)
+	f := follow(newRig(t, 1))
+	hasSmallCalls := func() bool {
+		f.startBatch()
+		f.runWork()
+		return f.host.NodeLoad().HasSmallCalls
+	}
+	f.commit(f.entryOf(command.Logged{Command: &command.Out{Parcel: command.Parcel{Runs: []command.Run{{Count: count, Tuples: append(blocks, rest...)}}}}}))
+	require.Less(t, len(f.log[len(f.log)-1]), 16<<10)
+	require.False(t, hasSmallCalls())
+	f.commitOuts(1, 1)
+	require.True(t, hasSmallCalls())
+}
