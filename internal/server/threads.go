@@ -17,14 +17,17 @@ func threadShare(processors, nodes int) int {
 	return min(max(3*processors/(2*max(nodes, 1)), leastThreads), processors)
 }
 
+// ownCores is this node's share of the machine, as far as it is known.
+func (l *loop) ownCores() int { return min(runtime.GOMAXPROCS(0), processors/max(l.nodesHere, 1)) }
+
 // shareProcessors follows the number of nodes on this machine, unless the user has set GOMAXPROCS.
 func (l *loop) shareProcessors() {
 	view := l.node.Cluster().View()
 	if view == nil || view == l.sharedFor || os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
-	l.sharedFor = view
-	if threads := threadShare(processors, view.MembersBeside(l.config.Node.Addr)); threads < processors {
+	l.sharedFor, l.nodesHere = view, view.MembersBeside(l.config.Node.Addr)
+	if threads := threadShare(processors, l.nodesHere); threads < processors {
 		runtime.GOMAXPROCS(threads)
 	} else if runtime.GOMAXPROCS(0) < processors {
 		runtime.SetDefaultGOMAXPROCS()
