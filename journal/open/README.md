@@ -51,7 +51,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3060 | Wrong answer | [Fixed](../bugs/3060-constructor-changes-a-library.md) in 0.7 |
 | 3061 | Wrong answer | [Fixed](../bugs/3061-setup-is-overwritten.md) in 0.7 |
 | 3062 | Wrong answer | [Fixed](../bugs/3062-run-magic-loses-setup.md) in 0.7 |
-| 3063 | Wrong answer | [Fixed](../bugs/3063-set-gets-another-order.md) in 0.7 |
+| 3063 | Wrong answer | [Fixed](../bugs/3063-set-gets-another-order.md) in 0.7, but **a library's own `type(x) is set` is now false,** which is [open](../python/copied-sets.md) and new since 0.6 |
 | 3064 | Wrong answer | [Fixed](../bugs/3064-nan-loses-its-identity.md) in 0.7 |
 | 3065 | Wrong answer | [Fixed](../bugs/3065-property-of-a-library.md) in 0.7 |
 | 3066 | Wrong answer | [Fixed](../bugs/3066-call-reads-workers-arguments.md) in 0.7 |
@@ -61,7 +61,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3070 | Hang | [Fixed](../bugs/3070-pool-hangs-its-job.md) in 0.7 |
 | 3071 | Hang | [Fixed](../bugs/3071-later-call-cannot-be-cancelled.md) in 0.7 |
 | 3072 | Other | [Fixed](../bugs/3072-default-of-setup-is-missing.md) in 0.7 |
-| 3073 | Other | [Fixed](../bugs/3073-local-variable-taken-for-a-module.md) in 0.7 |
+| 3073 | Other | [Fixed](../bugs/3073-local-variable-taken-for-a-module.md) in 0.7, but a `set_…` or `add_…` that only changes its argument is refused, as in 0.6 |
 | 3074 | Other | [Fixed](../bugs/3074-sets-methods-are-refused.md) in 0.7 |
 | 3075 | Other | [Fixed](../bugs/3075-variable-named-by-data.md) in 0.7 |
 | 3076 | Other | [Fixed](../bugs/3076-type-hint-stops-a-function.md) in 0.7 |
@@ -118,7 +118,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3147 | Other | [Fixed](../bugs/3147-small-log-disk-takes-no-replica.md) in 0.7 |
 | 3148 | Other | [Fixed](../bugs/3148-recovery-leaves-claims-refused.md) in 0.7 |
 | 3149 | Other | [Partly fixed](../bugs/3149-lost-last-page-loses-its-scan.md): since 3381, only for the latest 16 finished scans of a bag |
-| 3152 | Loss | [Open](../requests/late-requests.md#what-is-left); the only known fix breaks every HTTP program |
+| 3152 | Loss | [Fixed](../bugs/3152-late-plain-request.md) in 0.7 for a try that waits at a node. One that a proxy holds [has no fix](../requests/late-requests.md#what-is-left). |
 | 3160 | Loss | Open, with a case in `bugs/reported/limits` |
 | 3161 | Hang | Open, with a case in `bugs/reported/limits` |
 | 3162 | Hang | [Fixed](../bugs/3162-removing-saved-jobs-freezes.md) in 0.7 |
@@ -129,7 +129,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3167 | Other | Open, with a case in `bugs/reported/limits` |
 | 3180 | Wrong answer | [Fixed](../bugs/3180-rate-billed-as-the-end.md) in 0.7 |
 | 3181 | Wrong answer | [Fixed](../bugs/3181-later-looks-healthy.md) in 0.7 |
-| 3182 | Wrong answer | [Partly fixed](../bugs/3182-outage-lengthens-jobs.md): the time left is right, and the bill still has about 2 s too many as idle |
+| 3182 | Wrong answer | [Fixed](../bugs/3182-outage-lengthens-jobs.md) in 0.7 |
 | 3183 | Wrong answer | [Fixed](../bugs/3183-saving-jobs-look-hung.md) in 0.7 |
 | 3184 | Wrong answer | [Fixed](../bugs/3184-bill-blames-a-harmless-outage.md) in 0.7 |
 | 3185 | Wrong answer | [Fixed](../bugs/3185-saves-shown-as-commands.md) in 0.7 |
@@ -172,13 +172,13 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3384 | Hang | [Fixed](../bugs/3384-abandoned-move-stays-joint.md) in 0.7 for an unsound successor; it was shown only in a simulation |
 | 3400 | Other | [Fixed](../bugs/3400-tqdm-pandas-parks.md) in 0.7 |
 | 3401 | Wrong answer | [Fixed](../bugs/3401-set-copy-has-attributes.md) in 0.7 |
-| 3402 | Wrong answer | [Fixed](../bugs/3402-copy-of-a-set-loses-its-order.md) in 0.7 for `copy` and `deepcopy`; other new sets are 531 |
+| 3402 | Wrong answer | [Fixed](../bugs/3402-copy-of-a-set-loses-its-order.md) in 0.7 for any chain of copies, and [open](../python/copied-sets.md) for other derived sets |
 | 3403 | Other | [Partly fixed](../bugs/3403-set-copy-is-slow.md): `pop` is fast, and `isdisjoint` is not |
 | 3404 | Other | [Fixed](../bugs/3404-grown-set-is-refused.md) in 0.7 |
 | 3405 | Wrong answer | [Fixed](../bugs/3405-library-changed-through-a-parameter.md) in 0.7 |
 | 3406 | Other | [Fixed](../bugs/3406-query-column-meets-a-trap.md) in 0.7 for pandas |
 | 3407 | Crash | [Fixed](../bugs/3407-long-int-breaks-the-tag.md) in 0.7 |
-| 3408 | Wrong answer | [Fixed](../bugs/3408-log-filter-is-another-object.md) in 0.7 for filters that are objects |
+| 3408 | Wrong answer | [Fixed](../bugs/3408-log-filter-is-another-object.md) in 0.7 |
 | 3409 | Other | [Fixed](../bugs/3409-unused-log-filter-refuses.md) in 0.7 |
 | 3410 | Wrong answer | [Fixed](../bugs/3410-reload-does-nothing.md) in 0.7, by a refusal |
 | 3411 | Wrong answer | [Fixed](../bugs/3411-classvar-is-a-trap.md) in 0.7 |
@@ -197,14 +197,14 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3431 | Loss | [Fixed](../bugs/3431-move-does-not-compare-sizes.md) in 0.7; it was shown only with a mock store |
 | 3440 | Loss | [Fixed](../bugs/3440-promoted-copy-keeps-its-first-save.md) in 0.7 |
 | 3441 | Loss | [Fixed](../bugs/3441-trouble-takes-back-a-save.md) in 0.7 |
-| 3442 | Loss | [Fixed](../bugs/3442-program-fed-by-a-pipe.md) in 0.7, unless the program keeps up with its feeder |
+| 3442 | Loss | [Fixed](../bugs/3442-program-fed-by-a-pipe.md) in 0.7, but the saves of a mapped state behind a pipe are refused |
 | 3443 | Hang | [Fixed](../bugs/3443-frozen-node-keeps-a-bad-job-from-parking.md) in 0.7 |
 | 3444 | Other | [Fixed](../bugs/3444-slow-script-is-never-handed-on.md) in 0.7 |
-| 3445 | Loss | [Fixed](../bugs/3445-filter-in-a-function.md) in 0.7 for a filter that waits in a read |
+| 3445 | Loss | [Fixed](../bugs/3445-filter-in-a-function.md) in 0.7, but for a filter that writes files as large as the state, as in 0.6 |
 | 3446 | Loss | [Fixed](../bugs/3446-preemption-takes-back-a-save.md) in 0.7 |
-| 3447 | Other | [Partly fixed](../bugs/3447-failed-copies-park-a-healthy-job.md): a healthy run is given up later |
+| 3447 | Other | [Open](../bugs/3447-failed-copies-park-a-healthy-job.md), and worse than 0.6: a healthy run is given up after many failed copies. Its file shows that never doing so would hang a bad job on a hung machine. |
 | 3448 | Other | [Fixed](../bugs/3448-failing-copy-overtakes-a-run.md) in 0.7 for a run's ending |
-| 3449 | Other | Open, with a case in `bugs/reported/left`; [taking back a write](../bugs/2461-failed-run-takes-back-a-write.md) is an ordinary save, which ends the copy |
+| 3449 | Other | [Fixed](../bugs/3449-taking-back-ends-a-copy.md) in 0.7 |
 | 3450 | Hang | [Fixed](../bugs/3450-wrong-address-in-a-job-is-excused.md) in 0.7, but for 3372 |
 | 3451 | Hang | Unchanged, and only read: a state or write above its space's whole quota is excused until that is raised, as the rule of the cluster's trouble says |
 | 3460 | Hang | [Fixed](../bugs/3460-bad-job-kills-restarted-workers.md) in 0.7, unless no worker meets the job after a success |

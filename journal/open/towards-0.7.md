@@ -11,7 +11,7 @@ This began at 8aa5356f, which is release 0.6, with 133 new bugs from testers and
 | A guess chooses between a copy and a refusal, and never a default | Most of 3060 to 3078 | [traps](../python/traps.md) |
 | A drain goes on while its parts wait | 3110, 3111 | [held-parts](../files/held-parts.md) |
 | All loads compare their rows alike | 3101 to 3103, 3116 to 3118 | [one-rule-for-loads](../files/one-rule-for-loads.md) |
-| A request names its space | 3133, 3134, 3138; 3152 is left | [late-requests](../requests/late-requests.md) |
+| A request names its space | 3133, 3134, 3138, and most of 3152 | [late-requests](../requests/late-requests.md) |
 | A refusal is a name's answer for good | 3301, 3302 | [refusals](../requests/refusals.md) |
 
 ## Promises that changed
@@ -30,7 +30,7 @@ This began at 8aa5356f, which is release 0.6, with 133 new bugs from testers and
 | 3030, 3031 | A bad job that meets trouble in every run is not parked until that ends. |
 | 3033, 3047 | A worker stays while only the catalog answers, and one of futures keeps trying a wrong address. |
 | 3034 | A future that raises waits for a busy worker, and for ever if that worker's calls hang. |
-| 3060 to 3078 | Calls have a new format, every derived tag changes, and more programs are refused. A library's own `type(x) is set` is false for a copied set. 531 grows by two narrow guesses about setters. |
+| 3060 to 3078 | Calls have a new format, every derived tag changes, and more programs are refused. A library's own `type(x) is set` is false for a copied set. |
 | 3066 | A call that names `argv` stores the program's arguments in the space. |
 | 3093, 3096, 3097 | An export refuses a drained file, and a backup refuses another branch or clocks that disagree. |
 | 3101, 3104, 3424 | `--again` keeps a name's shape, an SD export refuses what it cannot write, and more namesakes are compared. |
@@ -48,7 +48,8 @@ This began at 8aa5356f, which is release 0.6, with 133 new bugs from testers and
 | 3322 | A run at its maximum age fails or is released, and its result is dropped. |
 | 3340, 3345 | The cluster version waits for the program of continuous backups, and `recover` needs the new program. |
 | 3410, 3412 | Reloading a copied module is refused, and so is a spawned pool that draws from the program's generator. |
-| 3442 | A program that keeps up with its feeder cannot save, though it could in 0.6. |
+| 3442 | A program that reads a pipe and maps its state cannot save, though it could in 0.6. |
+| 3152 | A plain HTTP write or take gets 503 from a node that had not heard of its space. |
 
 ## What the fixes cost
 
@@ -61,7 +62,7 @@ Only the figures given here were measured, mostly once and on busy cores. The fi
 | 2461 | A resumed state is copied once more on the local disk. |
 | 3019 | Each put under a worker asks that worker first, and sends any waiting state. With `--state-file` that takes 0.1 to 2 s. |
 | 3037, 3039, 3040 | A job that only another worker can do may lose two tries. A worker of one slot lists nine claims at its start, and one with notice makes a count at its end. |
-| 3060 to 3078 | A function that is pickled anew takes 90 µs for 73. A known one took 128 µs for 112 from end to end, and one that reads a set is four times cheaper. The copier has 4,026 lines, and the aim was under 3,602. |
+| 3060 to 3078 | A function that is pickled anew takes 90 µs for 73. A known one took 128 µs for 112 from end to end, and one that reads a set is four times cheaper. The copier has 4,437 lines, and the aim was under 3,602. |
 | 3090, 3091, 3100, 3113 | A part in a bucket takes two more requests, and an absent name one more. Each save of a drain asks the catalog's leader. |
 | 3094 | `backup --every` first reads the whole last instant, and then at least 8 MiB for each. |
 | 3116, 3117 | A load keeps a request ID for each 128 KiB of hashes and each file, and may scan once for each earlier load of its name. |
@@ -71,13 +72,14 @@ Only the figures given here were measured, mostly once and on busy cores. The fi
 | 3145 | A wide bag with a rate makes a call and a read barrier on each shard every 0.4 s while it is in use. A shard's share is unused for 1.5 s after an election. |
 | 3146 | A move under a quota may need a second booking for a batch. |
 | 3149, 3163 | A finished scan's view stayed for ten minutes, and a bag with over 512 tried jobs had small batches. Those became 3381 to 3383. Now 16 views of a bag stay, and only batches with tried jobs are small, unless the index lacks their notes. |
+| 3152 | Making or emptying a space takes one more round trip, and 0.5 s while a gateway is down. An HTTP request takes two or three more system calls. |
 | 3180 to 3185 | A comparison for each log entry and finished job, and an `rdp` for each report of a loop that waits under a pause or a rate. |
 | 3301, 3302 | A refused name keeps a record until its space is emptied. A resent open take's refusal takes up to two more round trips. |
 | 3303, 3304 | A try at a dead port lasts up to 3.25 s, where libraries took 2.5 s and nodes 1.5 s. |
 | 3320 to 3323 | Go's `Work` copies each job's tuple, and has a timer for each run with a maximum age. A frozen worker's job returns a second later. |
 | 3380 | After vouching, a shard waits until the node with the longest log is vouched for too. |
 | 3383 | A step of a move or cancel makes a binary search for each tuple. |
-| 3401 to 3412 | Sending a set copies it twice more, and its `add` and `update` run in Python. Pickling a callable object looks through the loggers. |
+| 3401 to 3412 | Sending a set copies it once more with its hashes, and its `add` and `update` run in Python. A program with log hooks of its own digests them at each `submit`. |
 | 3431 | A part in a bucket takes two more HEAD requests. |
 | 3440, 3444 | A copy's large first state is uploaded again at each offer. Handing a job on loses up to the signal grace's work. |
 | 3443, 3450 | With all nodes silent, a run is excused only after some seconds. Time at one frozen node counts towards a time limit, and a job that never reaches a second cluster loses a try. |
@@ -117,6 +119,7 @@ Of a hundred everyday Python programs, 98 agreed with a plain run, one was refus
 | `TestBuckets` | After the fix of 3431, it did not end within 150 s at a load of 80. Seven of its groups passed. Two Python tests had errors in setup then, probably from a slow build, and passed later. |
 | `.ci/run`, uncached, at c8c72de0 | **It failed** in the linter, on the order of two imports. |
 | The same at fc507c8c | **Three packages failed.** A test of the gateway gave its preparer no view, which the fix of 3440 reads. `TestARollingUpgrade` expected format 7 in a backup's index, which stays at 6 since 3341. `storage.TestBuckets/false` [timed out by chance](../bugs/3200-rigs-draw-the-same-subnet.md). The three tests were mended, and a second reader found them sound. The whole simulation passed, and the fault checks were skipped. |
+| The fault check at 522e53ee, for ten minutes with default settings and Python; seed 1983014240 | **It broke `live` after 340 s,** in `moved-folder`: the `circling` waits took up to 7.9 s, which fits 171. Its audit found no loss or wrong answer. The machine was otherwise idle, but 30 GB of files were being deleted from its disk for part of the run. |
 | The case of 3403 | It still fails, at 0.226 s against 0.2 s. |
 | The case of 3340 | It is outdated, since it expects version 7 beside an old `backup --every`. An amended one passes. |
 | Older cases that cancel over HTTP without `space_id` | At least four now get status 400. The project's own three files were amended, and not run again. |
@@ -137,7 +140,7 @@ This is what the fixers report. Each ran the tests of its own packages, and chos
 - After the fixes from 3380 on, their authors ran neither the upgrade tests nor the fault check, and only some of Python's copied programs. Two variants of 3460's case did not run on its final code.
 - The cases of 3045, 3152, 3182, 3190 and 3372 showed their bugs, and passed with their controls. They ran by themselves on two cores, and not through `bugs/test_open_bugs.py`, which needs four.
 - **Five cases in `bugs/reported/left` were added without a run.** Those of 3449 and 3462 are their testers'. That of 3403 makes ten times its tester's calls, and that of 3447 has a job of 500 s for 100 s, so that each shows what is left. That of 3149 is new.
-- What is left of 3100, 3321, 3383, 3402, 3408, 3442, 3445, 3448 and 3460 has no case. The manual or the known issues state it.
+- What is left of 3383, 3448 and 3460 has no case. The manual or the known issues state it.
 
 ## Tests that were changed
 
@@ -154,7 +157,8 @@ This is what the fixers report. Each ran the tests of its own packages, and chos
 | `rig/backup_fault.go` | It missed a failed backup that empties its folder, and has been mended |
 | The tests of histories and of drains' exit codes, the checker's `history.go`, the dashboard's label, the version in a peer's greeting, and the Python tests of parsing in turns and of a worker that was cut off | As strict, or stricter |
 | `TestABadBackupIsRefused`, `overlap_test.go` | They had lost a truncated index and a repeated chunk, which are checked again |
-| `backupsToABucket`, the question before a drop, `test_on_finish_hears_of_stored_and_lost_results` | **Weaker, and not mended.** Nothing now kills a bucket's first backup at its index, drops an empty space on a terminal, or checks that `on_finish` is silent at the maximum age. |
+| `backupsToABucket`, the question before a drop | **Weaker, and not mended.** Nothing now kills a bucket's first backup at its index, or drops an empty space on a terminal. |
+| `test_on_finish_hears_of_stored_and_lost_results` | It was weaker. A new test checks that `on_finish` is silent at the maximum age. |
 
 ## Leads without a case
 
@@ -167,5 +171,4 @@ This is what the fixers report. Each ran the tests of its own packages, and chos
 - With all leaders on one node, one wrong clock refuses every backup.
 - An old `backup --every` that begins just as the version rises is refused, and its drains wait.
 - A call that uses `optparse` once saw an earlier call's arguments, and a negative NaN once lost its sign.
-- `sending/reruns.py` parses without the lock that the other parsers take, as in 0.6.
 - Links of 0.7 s between all nodes served six writes in 14 s.
