@@ -11,6 +11,7 @@ import (
 
 // A client leaves a node that has been silent for about 0.6 s, and sends all its requests again to the next. If the
 // node was only holding it back, that adds to the overload. So a client that has been left waiting gets receipts.
+// It gets none while a ping would be answered at once, since each slow request would then cost a receipt and a ping more.
 // They come from outside the loop, however long its turns are, and end when it is stuck.
 // The node then hangs up, since a client that only waits for a match would not ping again for seconds.
 
@@ -26,8 +27,8 @@ var receiptFrame = wire.AppendFrame(nil, &wire.Reply{Receipt: true})
 
 // reassurer sends those receipts. Any goroutine may use it.
 type reassurer struct {
-	isStuck func() bool
-	pollers []*socket.Poller
+	isStuck, isBehind func() bool
+	pollers           []*socket.Poller
 
 	mu       sync.Mutex
 	waiters  []waiter
@@ -72,18 +73,19 @@ func (r *reassurer) checkAll() {
 	for _, p := range r.pollers {
 		p.NoteUnread()
 	}
+	isBehind := r.isBehind()
 	for i := range r.waiters {
-		r.waiters[i].check()
+		r.waiters[i].check(isBehind)
 	}
 }
 
-func (w *waiter) check() {
+func (w *waiter) check(isLoopBehind bool) {
 	if writes := w.conn.Writes(); writes != w.writes {
 		w.writes, w.sweeps = writes, 0
 	} else if w.sweeps > 0 || w.conn.IsUnanswered() {
-		w.sweeps++
+		w.sweeps = min(w.sweeps+1, waitingSweeps)
 	}
-	if w.sweeps == waitingSweeps {
+	if w.sweeps == waitingSweeps && (isLoopBehind || w.conn.IsHeldUp()) {
 		w.sweeps = 0
 		w.conn.Interject(receiptFrame)
 	}

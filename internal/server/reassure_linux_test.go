@@ -46,6 +46,7 @@ func newWaitingClient(t *testing.T) *waitingClient {
 	c.near.Buffer(budget)
 	require.True(t, poller.Add(c.near, ignoredInput{}))
 	c.isStuck, c.pollers, c.waiters = func() bool { return false }, []*socket.Poller{poller}, []waiter{{conn: c.near}}
+	c.isBehind = func() bool { return false }
 	c.answerAfter(0)
 	return c
 }
@@ -98,4 +99,24 @@ func TestAClientWhoseInputLiesUnreadGetsReceipts(t *testing.T) {
 		return c.near.IsUnanswered()
 	}, time.Minute, time.Millisecond)
 	require.Equal(t, 5, c.answerAfter(5*waitingSweeps))
+}
+
+func TestASlowRequestBringsAReceiptOnlyOnceAPingWouldWaitToo(t *testing.T) {
+	c := newWaitingClient(t)
+	ask := func() {
+		_, err := c.far.Write([]byte("request"))
+		require.NoError(t, err)
+		require.Eventually(t, func() bool {
+			c.pollers[0].Poll()
+			return c.near.IsUnanswered()
+		}, time.Minute, time.Millisecond)
+	}
+	ask()
+	require.Zero(t, c.answerAfter(5*waitingSweeps))
+	ask()
+	for range waitingSweeps {
+		c.checkAll()
+	}
+	c.isBehind = func() bool { return true }
+	require.Equal(t, 1, c.answerAfter(1))
 }

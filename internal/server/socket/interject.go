@@ -13,6 +13,11 @@ func (c *Conn) IsUnanswered() bool {
 	return c.isUnanswered.Load() || c.isPumpBusy.Load() || c.transport.isPaused.Load()
 }
 
+// IsHeldUp reports whether the connection's input waits to be read, or its output to be written.
+func (c *Conn) IsHeldUp() bool {
+	return c.isUnread.Load() || c.isPumpBusy.Load() || c.transport.isPaused.Load() || c.staged.Load() > 0
+}
+
 // Interject writes a frame between those of two turns. It does nothing before a Writer's
 // first write, or while other output is on its way.
 func (c *Conn) Interject(frame []byte) {
@@ -22,6 +27,7 @@ func (c *Conn) Interject(frame []byte) {
 	defer c.writing.Unlock()
 	if c.Writes() > 0 && c.transport.backlogBytes.Load() == 0 {
 		c.isUnanswered.Store(false)
+		c.isUnread.Store(false)
 		_, _ = c.Stream().Write(frame) // The reader meets the same failure.
 	}
 }
