@@ -210,6 +210,32 @@ func TestANodeThatIsCutOffSoonStopsThinkingItsPeersOnlyBusy(t *testing.T) {
 	}
 }
 
+func TestNeitherALongTurnNorAnOrderlyStopMakesBusyPeersOutOfTouch(t *testing.T) {
+	r := busyCluster(t, 4)
+	r.setTransport(&wires{isBusy: true})
+	r.work(time.Second)
+	staysOnlyBusy := func(d time.Duration) {
+		for range d / (20 * time.Millisecond) {
+			r.Run(20 * time.Millisecond)
+			require.True(t, r.nodes[0].Peers().AreOnlyBusy())
+		}
+	}
+	r.After(1500*time.Millisecond, r.nodes[1].Life().Freeze())
+	staysOnlyBusy(2 * time.Second)
+
+	stopping, done := r.nodes[2], false
+	r.within(time.Second, "it has resigned", func() bool {
+		stopping.Life().Post(func() { done = stopping.Resign() })
+		return done
+	})
+	staysOnlyBusy(200 * time.Millisecond)
+	stopping.Kill()
+	staysOnlyBusy(5 * time.Second)
+
+	r.nodes[3].Kill()
+	r.within(time.Second, "a crash counts", func() bool { return !r.nodes[0].Peers().AreOnlyBusy() })
+}
+
 func TestALinkIsDoubtedOnlyWhileItsMemberDoesNotAnswer(t *testing.T) {
 	r := busyCluster(t, 3)
 	transport := &wires{}

@@ -38,3 +38,17 @@ func TestClientsMoveAtOnceWhenABusyPeerFallsSilent(t *testing.T) {
 	r.pass(kernel.MoveEvery)
 	require.True(t, w.expectReply().Move)
 }
+
+func TestANodeDoesNotTakeItsOwnLongTurnForIsolation(t *testing.T) {
+	r := newRig(t, wire.Version6)
+	r.areOnlyBusy = true
+	w := waitAtSilentShard(r)
+	r.pass(time.Second)
+	r.now += time.Second
+	r.gateway.Tick()
+	w.expectNoReply()
+
+	r.areOnlyBusy = false
+	r.gateway.Tick()
+	require.True(t, w.expectReply().Move)
+}

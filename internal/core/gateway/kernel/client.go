@@ -237,10 +237,10 @@ func (g *Gateway) MoveClients() {
 // moveStuckClients sends elsewhere the clients that need a shard out of this node's reach.
 func (g *Gateway) moveStuckClients() {
 	now, maxWait := g.Env.Now(), UnreachableAfter
-	if g.isIsolated() {
-		maxWait = isolatedAfter / 2
-	} else if g.Cluster.AreOnlyBusy() {
+	if g.Cluster.AreOnlyBusy() { // A node also hears nobody during a long turn of its own.
 		maxWait = BusyUnreachableAfter
+	} else if g.isIsolated() {
+		maxWait = isolatedAfter / 2
 	}
 	maxWait *= g.Cluster.View().TimeoutScale()
 	g.moveHoldersStuckFor(max(maxWait, UnreachableAfter))
