@@ -24,6 +24,9 @@ type lateJobs struct {
 	isHeld    atomic.Bool
 	// readReplies counts the replies that bring only tuples that were read.
 	readReplies atomic.Int64
+	// replies counts all those to requests.
+	replies atomic.Int64
+	line    line
 }
 
 type relayedConn struct {
@@ -34,7 +37,7 @@ type relayedConn struct {
 func (c relayedConn) Read(p []byte) (int, error) { return c.replies.Read(p) }
 
 func (l *lateJobs) dial(ctx context.Context, addr string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	conn, err := l.line.dial(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
@@ -53,6 +56,9 @@ func (l *lateJobs) relay(from *bufio.Reader, to net.Conn) {
 		var reply wire.Reply
 		_ = wire.Decode(body, &reply) // The first frame is a welcome.
 		pass := func() { _, _ = to.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...)) }
+		if reply.Seq > 0 {
+			l.replies.Add(1)
+		}
 		if len(reply.Claims) == 0 && len(reply.Reads)+len(reply.Tuples) > 0 {
 			l.readReplies.Add(1)
 		}
@@ -96,4 +102,27 @@ func TestTheJobsOfALateReplyShareARequestForNewReads(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, slots, started.Load())
 	require.LessOrEqual(t, late.readReplies.Load(), int64(slots/4))
+}
+
+func TestJobsThatComeOnANewConnectionWellWithinTheirLeaseStartUnchecked(t *testing.T) {
+	const slots = 64
+	s := newSpace(t, nil)
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(slots)))
+	var late lateJobs
+	late.meanwhile = func() {
+		late.line.cut()
+		time.AfterFunc(2*time.Second, late.line.mend)
+	}
+	ctx, stop := context.WithCancel(s.ctx)
+	defer stop()
+	var started atomic.Int64
+	require.NoError(t, s.another(sl.WithDialer(late.dial)).Work(ctx, anyJob, func(ctx context.Context, _ sl.Tuple) (sl.Effects, error) {
+		if started.Add(1) == slots {
+			assert.Less(t, late.replies.Load(), int64(slots/2))
+			stop()
+		}
+		<-ctx.Done()
+		return sl.Effects{}, nil
+	}, sl.WithSlots(slots), sl.WithLease(time.Minute)))
+	require.EqualValues(t, slots, started.Load())
 }

@@ -1,7 +1,6 @@
 package loop
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/client/supply"
-	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
 )
@@ -75,8 +73,7 @@ type pipeline struct {
 
 func newPipeline(l *loop, limit int) *pipeline {
 	p := &pipeline{loop: l, due: supply.Never}
-	lease := cmp.Or(fromMillis(l.Lease.Millis), limits.DefaultLease)
-	p.planner = supply.New(p, supply.Config{Slots: l.Slots, Limit: limit, StartLimit: l.startLimit, MayRenew: l.Lease.MaxAgeMillis == 0, Lease: lease})
+	p.planner = supply.New(p, supply.Config{Slots: l.Slots, Limit: limit, StartLimit: l.startLimit, MayRenew: l.Lease.MaxAgeMillis == 0, Lease: l.lease()})
 	if l.Batches.Size > 0 || l.Slots == 1 {
 		p.planner.SkipBoot()
 	}

@@ -174,7 +174,7 @@ func newLoop(space *Space, config Config, paid *meter.Pool) *loop {
 		deferredRoom: semaphore.NewWeighted(deferredBytes), asideRoom: semaphore.NewWeighted(asideBytes), readPatterns: config.Reads.Patterns(),
 	}
 	l.meter = paid.NewMeter()
-	lease := cmp.Or(fromMillis(l.Lease.Millis), limits.DefaultLease)
+	lease := l.lease()
 	l.startLimit = min(oldestStart, lease)
 	l.patience = min(fromMillis(l.Lease.MaxAgeMillis)/4, lease)
 	if l.Lease.MaxAgeMillis > 0 && l.Batches.Size > 0 {
@@ -195,6 +195,8 @@ func newLoop(space *Space, config Config, paid *meter.Pool) *loop {
 	}
 	return l
 }
+
+func (l *loop) lease() time.Duration { return cmp.Or(fromMillis(l.Lease.Millis), limits.DefaultLease) }
 
 func (l *loop) run(ctx context.Context) error {
 	if h := handlingOf(ctx); h != nil {
@@ -435,9 +437,10 @@ func (l *loop) claim(ctx context.Context, jobs int) ([]claimed.Job, error) {
 
 // arrival returns the time from which to reckon the age of claims that have just come. A request
 // that was sent again on a new connection may get its first answer, whose claims may have run out since.
+// That takes a lease, so a fleet that has only changed nodes need not check its jobs one by one.
 func (l *loop) arrival(sentAt time.Duration) time.Duration {
 	now := clock()
-	if l.space.Session.ConnectionAge() < now-sentAt {
+	if age := now - sentAt; age+l.startLimit > l.lease()*3/4 && l.space.Session.ConnectionAge() < age {
 		return sentAt
 	}
 	return now

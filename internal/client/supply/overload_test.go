@@ -53,6 +53,38 @@ func TestASilentClusterGetsFewRequests(t *testing.T) {
 	require.Zero(t, m.planner.Stock())
 }
 
+// busy returns a machine whose replies have begun to queue.
+func busy(slots int) *machine {
+	m := renewing(slots, 10*time.Second, 10*ms)
+	m.roundTrip = 150 * ms
+	m.run(10 * time.Second)
+	return m
+}
+
+func TestTheEndOfABagBringsABusyClusterNoMoreRequests(t *testing.T) {
+	for _, slots := range []int{16, 64, 192} {
+		m := busy(slots)
+		steady := m.run(10 * time.Second)
+		m.free = 0
+		m.after(0, func() { m.planner.Recall(m.now) })
+		end := m.run(10 * time.Second)
+		require.LessOrEqual(t, end.requests-end.blocked, steady.requests, slots)
+		require.LessOrEqual(t, end.blocked+m.run(time.Minute).blocked, 5, slots)
+	}
+}
+
+func TestAMachineThatBootsInABusyClusterSoonHasAStock(t *testing.T) {
+	m := newMachine(192, 10*time.Second, 10*ms)
+	for m.jobs == 0 {
+		m.run(ms)
+	}
+	m.run(20 * ms)
+	m.roundTrip, m.renews = 150*ms, true
+	got := m.run(8 * time.Second)
+	t.Log(got.requests, got.idle, got.jobs)
+	require.Greater(t, got.jobsPerRequest(), 7.0)
+}
+
 // lapsing returns a machine whose stock waits for a renewal.
 func lapsing(t *testing.T) *machine {
 	m := renewing(64, 10*time.Second, time.Second)

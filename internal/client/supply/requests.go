@@ -78,12 +78,13 @@ func (r *requests) HasOverdue() bool { return r.overdue > 0 }
 
 // request sends what is due, and returns when something next will be.
 func (p *Planner[J]) request(c *Conditions, now time.Duration) time.Duration {
+	p.gauge.SetWindingDown(p.isWindingDown(c))
 	amounts := p.gauge.Amounts()
 	ask := p.wanted(c, amounts.Depth, now)
 	isDue := p.gathered > 0 && now >= p.sendTime(c, amounts) || now >= p.renewalTime()
 	claimAt := Never
 	switch {
-	case ask.Needed > 0 && !p.asksFor(c, ask):
+	case ask.Needed > 0 && (p.isWindingDown(c) || !p.asksFor(c, ask)):
 		if claimAt = p.claim(ask.Needed, now); isDue {
 			p.send(Ask{}, now)
 		}
@@ -116,7 +117,7 @@ func (p *Planner[J]) requestTime(c *Conditions, amounts depth.Amounts, now time.
 // rate of the campaign, and a request for each would swamp the servers. So their finishes gather as they did while
 // jobs were plenty, but for the very last. Idle slots lose nothing by that, since a claim already waits for them.
 func (p *Planner[J]) isWindingDown(c *Conditions) bool {
-	return p.isDry && p.claiming > 0 && p.idle < p.Slots && !c.IsStopped && p.gauge.IsQueueing()
+	return p.claiming > 0 && p.idle < p.Slots && !c.IsStopped && p.gauge.IsQueueing()
 }
 
 // wanted returns what the loop would ask for now.
@@ -171,7 +172,7 @@ func (p *Planner[J]) mayClaim(jobs int) bool { return jobs >= min(p.claiming, li
 // claim makes the claims that are allowed. It returns when to try again if the last one's answer may still be on its way.
 func (p *Planner[J]) claim(jobs int, now time.Duration) time.Duration {
 	due := p.claimedAt + p.gauge.Latency()
-	if p.overdue > 0 {
+	if p.overdue > 0 || p.gauge.IsQueueing() {
 		due = p.claimedAt + p.gauge.Patience()
 	}
 	if p.claiming > 0 && now < due {
@@ -235,7 +236,7 @@ func (p *Planner[J]) askApart(ask Ask, now time.Duration) {
 func (p *Planner[J]) expect(ask Ask, now time.Duration) Ask {
 	ask, p.silentSince = p.withRenewal(ask, now), min(p.silentSince, now)
 	if !p.isUrgent && (ask.Jobs > 0 || !p.hasReturns) {
-		ask.Linger = p.gauge.NodeLinger(ask.Needed > 0, ask.IsAhead() || len(p.stock) > 0)
+		ask.Linger = p.gauge.NodeLinger(ask.Needed > 0, ask.IsAhead() || len(p.stock) > 0 || p.gauge.IsWindingDown())
 	}
 	if ask.Jobs > 0 {
 		p.asks++

@@ -102,8 +102,8 @@ func TestATailInABusyClusterGathersAllResultsButTheLast(t *testing.T) {
 	m.free = 0
 	m.run(2 * time.Second)
 	tail := m.run(5 * time.Second)
-	require.Greater(t, tail.jobsPerRequest(), 6.0)
-	require.LessOrEqual(t, tail.longestUnsent, 875*ms)
+	require.Greater(t, tail.jobsPerRequest(), 12.0)
+	require.LessOrEqual(t, tail.longestUnsent, 1875*ms)
 	for len(m.idleSince) < 192 {
 		m.run(ms)
 	}

@@ -66,6 +66,13 @@ func (l *leader) wire(number uint64) {
 	}
 }
 
+func (h *Host) claimsLed() (claims int) {
+	for _, l := range h.leaders {
+		claims += l.term.Machine.ClaimCount()
+	}
+	return claims
+}
+
 // connect gives each feature what it needs of the others.
 func (l *leader) connect(number uint64) {
 	h, term := l.host, &l.term
@@ -134,7 +141,7 @@ func (l *leader) connect(number uint64) {
 		Widened:        l.wide.Widened,
 		SendOrders:     l.wide.SendOrders,
 	})
-	l.surveys = surveys.New(term, surveys.Needs{HasLostWorker: l.leases.HasLostWorker, MayStartJobOf: l.mayStartJobOf})
+	l.surveys = surveys.New(term, surveys.Needs{HasLostWorker: l.leases.HasLostWorker, MayStartJobOf: l.mayStartJobOf, NodeClaims: h.claimsLed})
 	l.values = values.New(term, values.Needs{FollowRecovery: l.wide.FollowRecovery, HasRoomForPiece: l.hasRoomForPiece})
 	l.walks = walks.New(term, &h.walks, walks.Needs{
 		CountWaiters: l.match.CountWaiters,

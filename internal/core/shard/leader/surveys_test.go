@@ -15,12 +15,16 @@ import (
 // surveyRig has this many jobs running, all for a second.
 func surveyRig(t *testing.T, jobs int) *wideRig {
 	w := newWideRig(t, 1, 1)
+	w.startJobs(0, jobs)
+	return w
+}
+
+func (w *wideRig) startJobs(shard uint32, jobs int) {
 	for range jobs / 1000 {
-		w.at(0, w.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{{Count: 1000, Tuples: slices.Repeat(encode("job", 1, 1), 1000)}}}}))
-		w.at(0, w.request(&command.Take{Pattern: anyJobTuple, Max: 1000, Lease: &wire.Lease{Millis: 3600_000, SecondCopies: true}}))
+		w.at(shard, w.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{{Count: 1000, Tuples: slices.Repeat(encode("job", 1, 1), 1000)}}}}))
+		w.at(shard, w.request(&command.Take{Pattern: anyJobTuple, Max: 1000, Lease: &wire.Lease{Millis: 3600_000, SecondCopies: true}}))
 	}
 	w.pass(time.Second)
-	return w
 }
 
 // survey asks for several gateways at once, and returns the last answer, and the turns until the node was idle again.
@@ -50,6 +54,21 @@ func TestGatewaysShareASurveyAndItsRest(t *testing.T) {
 	require.Less(t, resting, alone/2, "a walk has had no rest")
 	require.Len(t, later.Behind, len(first.Behind))
 	require.Equal(t, found.Behind[2].Holder, later.Behind[0].Holder, "jobs that need no copy any more are still listed")
+}
+
+func TestTheShardsOfOneNodeShareItsTimeForSurveys(t *testing.T) {
+	w := newWideRig(t, 1, 2)
+	w.startJobs(1, 80_000)
+	w.startJobs(0, 20_000)
+	w.survey(1, 500)
+	walksAgain := func() bool {
+		w.pass(time.Second / 2)
+		w.survey(1, 60_000)
+		found, _ := w.survey(1, 60_000)
+		return len(found.Behind) == 0 // No job is late by the new limits.
+	}
+	require.False(t, walksAgain())
+	require.True(t, walksAgain())
 }
 
 func TestAWorkerThatIsSlowOnAnotherShardIsSoHere(t *testing.T) {

@@ -1,6 +1,6 @@
 // Package surveys finds a shard's stragglers for the gateways' scouts. A survey walks all of the shard's claims, so all gateways
-// share one for each pattern, and a rest in proportion to its length follows it. Meanwhile they get the last one's findings.
-// Surveys therefore take a small share of the leader's time, however many claims and gateways there are.
+// share one for each pattern, and a rest in proportion to the claims of all the shards that its node leads follows it. Meanwhile they get
+// the last one's findings. Surveys therefore take a small share of a node's time, however many claims, shards and gateways there are.
 //
 // No answer needs a read barrier, since a stale one can only make an attempt miss.
 package surveys
@@ -41,6 +41,8 @@ type Needs struct {
 	HasLostWorker func(secret uint64) bool
 	// MayStartJobOf reports whether the bag may hand out a job.
 	MayStartJobOf func(store.BagKey) bool
+	// NodeClaims counts the claims of all the shards that this node leads.
+	NodeClaims func() int
 }
 
 // New begins a term.
@@ -98,7 +100,7 @@ func (l *Leader) beginWalk(s *shared, space uint64, pattern *tuple.Pattern) {
 			survey.Visit(l.describe(claim))
 		}
 	})
-	rest := time.Duration(l.Machine.ClaimCount()) * restPerClaim
+	rest := time.Duration(l.needs.NodeClaims()) * restPerClaim
 	var step func()
 	step = func() {
 		budget := kernel.StepBudget / claimCost
