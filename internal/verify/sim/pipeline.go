@@ -24,7 +24,8 @@ type pipeline struct {
 	unsettled, returning int
 	// asked counts the jobs that are expected ahead, and claims the unanswered claims.
 	asked, claims int
-	lastReply     time.Duration
+	// lastReply is when a settle was last answered, and lastClaim a claim.
+	lastReply, lastClaim time.Duration
 	// longestJob and slowestReply bound the means that the planner has measured.
 	longestJob, slowestReply time.Duration
 
@@ -48,6 +49,8 @@ type loopBatch struct {
 	jobs    []*loopJob
 	runs    []*run
 	opened  time.Duration
+	// silence is how long the loop had then had no reply.
+	silence time.Duration
 	returns bool
 }
 
@@ -150,7 +153,8 @@ func (p *pipeline) openOn(shard uint32) *loopBatch {
 
 func (p *pipeline) begin(shard uint32) *loopBatch {
 	p.unsettled++
-	return &loopBatch{request: wire.Request{Op: wire.OpSettle, Space: p.terms.Space, Shard: shard}, opened: p.sc.s.Now()}
+	now := p.sc.s.Now()
+	return &loopBatch{request: wire.Request{Op: wire.OpSettle, Space: p.terms.Space, Shard: shard}, opened: now, silence: now - p.lastReply}
 }
 
 func (p *pipeline) Send(ask supply.Ask) {
@@ -175,7 +179,7 @@ func (p *pipeline) Send(ask supply.Ask) {
 // longestGathering is the limit in docs/internals/worker-loop.md on how long a batch's first finish waits for others.
 func (p *pipeline) longestGathering(b *loopBatch) time.Duration {
 	period := min(p.longestJob/4, 700*time.Millisecond)
-	if p.wasRenewed {
+	if wasBesideClaim := p.claims > 0 || p.lastClaim >= b.opened; p.wasRenewed || wasBesideClaim && p.planner.Slots > 1 {
 		period = min(p.longestJob/4, loopLease)
 	}
 	limit := max(period+period/4, 40*time.Millisecond)
@@ -188,7 +192,7 @@ func (p *pipeline) longestGathering(b *loopBatch) time.Duration {
 	case p.planner.Slots == 1:
 		return min(limit+2*p.slowestReply, 5*time.Second)
 	default:
-		return limit + max(2*p.slowestReply, min(p.longestJob/2, 5*time.Second), 2*(b.opened-p.lastReply))
+		return limit + max(2*p.slowestReply, min(p.longestJob/2, 5*time.Second), 2*b.silence)
 	}
 }
 
@@ -249,7 +253,7 @@ func (p *pipeline) Claim(jobs int) {
 	before, sentAt := s.known(), s.Now()
 	s.Spawn(func(t *world.Task) {
 		granted := p.receive(&request, before, sentAt, p.c.start(request, time.Second).wait(t))
-		p.claims--
+		p.claims, p.lastClaim = p.claims-1, s.Now()
 		if p.planner.Claimed(jobs, len(granted), s.Now()-sentAt, s.Now()); len(granted) > 0 {
 			p.shard = granted[0].claim.Shard
 		}

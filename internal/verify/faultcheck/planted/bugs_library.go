@@ -44,7 +44,7 @@ var libraryBugs = []Bug{
 	},
 	{
 		Name:  "loop-trusts-a-replayed-claim",
-		edits: []edit{{loopDir + "loop.go", "ConnectionAge() < now-sentAt", "ConnectionAge() < 0"}},
+		edits: []edit{{loopDir + "loop.go", "ConnectionAge() < age", "ConnectionAge() < 0"}},
 		test:  goTest{"./test", "TestAClaimWhoseReplyCameTooLateNeverStarts", "started after another worker had done it"},
 	},
 	{
