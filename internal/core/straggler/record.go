@@ -168,7 +168,10 @@ func (s *Survey) End() {
 	}
 	f.SlowWorkers = own.List()
 
-	s.behind = slices.DeleteFunc(s.behind, func(job Job) bool { return !s.limits.Wants(s.judge(&job)) })
+	for i := range s.behind {
+		s.judge(&s.behind[i])
+	}
+	s.behind = slices.DeleteFunc(s.behind, func(job Job) bool { return !s.limits.Wants(&job) })
 	slices.SortFunc(s.behind, Compare)
 	s.behind = slices.Clone(s.behind[:min(len(s.behind), mostKept)])
 }
@@ -192,7 +195,25 @@ func (s *Survey) Findings(describe func(holder uint64) (Job, bool)) *Findings {
 	return &f
 }
 
-// Compare puts first the job that has taken longer.
+// HasLimits reports whether the survey could judge its jobs.
+func (s *Survey) HasLimits() bool { return s.limits != Unknown }
+
+// MayHaveMoreSick reports whether jobs of sick workers have filled the list.
+func (f *Findings) MayHaveMoreSick() bool {
+	return len(f.Behind) == MostListed && f.Behind[MostListed-1].HasSickWorker()
+}
+
+// HasSickWorker reports whether the job's worker is slow or has gone.
+func (j *Job) HasSickWorker() bool { return j.IsOnSlowWorker || j.HasLostWorker }
+
+// Compare puts first the jobs of sick workers, since a late job on a healthy one nearly always beats its copy. Then comes the one that has taken longer.
 func Compare(a, b Job) int {
-	return cmp.Or(cmp.Compare(b.Spent, a.Spent), cmp.Compare(a.Holder, b.Holder))
+	switch {
+	case a.HasSickWorker() == b.HasSickWorker():
+		return cmp.Or(cmp.Compare(b.Spent, a.Spent), cmp.Compare(a.Holder, b.Holder))
+	case a.HasSickWorker():
+		return -1
+	default:
+		return 1
+	}
 }

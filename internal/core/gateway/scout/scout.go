@@ -22,7 +22,9 @@ const (
 	// A round goes on without the shards that have not answered within roundTimeout.
 	roundTimeout = time.Second
 	// restPerJob spaces the rounds of a large fleet, whose shards renew their findings slowly, and send long ones.
-	restPerJob = 2 * time.Microsecond
+	restPerJob, longestRest = 2 * time.Microsecond, 2 * time.Second
+	// hurriedRest is the longest while sick workers have more jobs than one round can list.
+	hurriedRest = 500 * time.Millisecond
 	// A scout without takers keeps what it knows for this long.
 	linger = 10 * time.Second
 	// One job is shown to at most takersPerJob takers at a time, and one turn makes at most looksPerTurn such comparisons.
@@ -180,6 +182,8 @@ type round struct {
 	offers   []*Offer
 	slow     straggler.Suspects
 	hasEnded bool
+	// hasMoreSick is set if some shard may have left out jobs of sick workers.
+	hasMoreSick bool
 }
 
 func (r *round) answered(shard uint32, a *command.Answer) {
@@ -187,6 +191,7 @@ func (r *round) answered(shard uint32, a *command.Answer) {
 	if a.Outcome.Status == command.Done && wire.Decode(a.Body, &found) == nil {
 		r.found.Add(&found)
 		r.slow.Add(found.SlowWorkers)
+		r.hasMoreSick = r.hasMoreSick || found.MayHaveMoreSick()
 		for _, job := range found.Behind {
 			r.offers = append(r.offers, &Offer{Shard: shard, Job: job, scout: r.scout, foundAt: r.scout.gateway.Now()})
 		}
@@ -215,11 +220,21 @@ func (r *round) end() {
 		period := min(time.Duration(limits.Period())*time.Millisecond, g.Now()-s.idleSince)
 		hasNewLimits := limits.Late < s.limits.Late/2
 		s.offers, s.slow, s.limits = offers, r.slow, limits
-		if s.offer() > 0 || hasNewLimits {
+		hasOffered := s.offer() > 0
+		if hasOffered || hasNewLimits {
 			period = 0
 		}
-		g.After(max(period, shortestPeriod, time.Duration(r.found.Spent.From(0))*restPerJob), s.beginRound)
+		g.After(max(period, r.rest(hasNewLimits || hasOffered && r.hasMoreSick)), s.beginRound)
 	})
+}
+
+// rest is the least time before the next round.
+func (r *round) rest(isHurried bool) time.Duration {
+	longest := longestRest
+	if isHurried {
+		longest = hurriedRest
+	}
+	return min(max(time.Duration(r.found.Spent.From(0))*restPerJob, shortestPeriod), longest)
 }
 
 // order puts first the jobs that are furthest behind, but for those on which an attempt has missed.

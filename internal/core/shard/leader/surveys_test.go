@@ -71,6 +71,14 @@ func TestTheShardsOfOneNodeShareItsTimeForSurveys(t *testing.T) {
 	require.True(t, walksAgain())
 }
 
+func TestAWalkWithoutLimitsIsFollowedByNoRest(t *testing.T) {
+	w := surveyRig(t, 20_000)
+	w.at(0, &command.FindStragglers{Query: queryOf(anyJobTuple), Limits: straggler.Unknown})
+	w.survey(1, 500)
+	found, _ := w.survey(1, 500)
+	require.Equal(t, straggler.MostListed, len(found.Behind))
+}
+
 func TestAWorkerThatIsSlowOnAnotherShardIsSoHere(t *testing.T) {
 	w := surveyRig(t, 1000)
 	found, _ := w.survey(1, 60_000)

@@ -82,7 +82,7 @@ func (l *Leader) serve(c *kernel.Call, asked *command.FindStragglers) {
 	}
 	s.suspects.Add(asked.SlowWorkers)
 	switch {
-	case !s.isWalking && l.Now() >= s.restUntil:
+	case !s.isWalking && (l.Now() >= s.restUntil || !s.last.HasLimits() && s.limits != straggler.Unknown): // The first walk only finds the limits.
 		l.beginWalk(s, c.Space, tuple.MustParsePattern(slices.Clone(c.Pattern)))
 	case s.last != nil:
 		c.Reply(l.answerOf(s.last))
