@@ -2,4 +2,79 @@
 
 ## The problem
 
-On six servers, 6,000 states of 2 MB were offered within one notice. The logs took the bytes of about 4,700, but only 2,163 became whole. Every machine had two states under way, and gateways gave their clients turns piece by piece, so all states grew together.
+On six servers, 6,000 states of 2 MB were offered within one notice. The logs took the bytes of about 4,700, but only 2,163 became whole. Every machine had two states under way, and gateways served their clients in turn, piece by piece. So all states grew together ([3160](../bugs/3160-large-wave-stores-no-state.md)), and small nodes passed their memory ([3161](../bugs/3161-wave-passes-memory.md)).
+
+## The limit
+
+Three replicas put 6 GB on each disk, which is 15 s at 400 MB/s. Release 0.6 wrote every byte twice meanwhile, so it could not have met a grace of 20 s. A state also crosses the network 3.8 times: to its gateway, mostly on to a leader, and to two followers. That is 7.7 GB into each server.
+
+## Where states wait
+
+| Option | Verdict |
+|---|---|
+| One queue at the leader of the claims' shard | Not built. It gives one order for a bag, but puts a call for each state and second on the busiest shard, and loses the order with each election. |
+| Prefer the oldest state's pieces in the link's fair queue | Not built. All pieces would still be in the gateways' memory. |
+| **A queue at each gateway, which holds no bytes** | Chosen. Nothing is logged, and a turn decides nothing. A library of 0.6 is served by `again`, which it knows already. |
+
+An ask is answered each second with an estimate, and the client decides whether to go on. So no deadline travels, a notice may come while a state waits, and a worker that is closing can tell a queue that moves from a dead cluster. The estimate counts only after a quarter of the time, or one election would send a whole wave back.
+
+The window follows the pieces' mean delay. It grows by an eighth of what is stored, which bounds the unfinished share. I first had it halve whenever the delay passed its target. On six servers, the three gateways beside the busiest replicas then stayed at two states and stored 10 to 18 MB/s, against 88 for the others. It now shrinks by the excess, and gains one state in each round. That change has only been run on one machine.
+
+In `models/turns.pml`, a silent state must stop counting but keep its turn. If it is forgotten, a slow link sends its first piece for ever.
+
+## Where pieces go
+
+All states of a bag had their pieces on the eight shards behind its home. From version 7 the serial picks where they begin. The simulation caught that a drop still assumed that a value's first pieces cover all shards of a small cluster.
+
+The home still had every first piece, so its three replicas logged 165 to 183 MB/s against 127 to 145 on the others, and its leader carried 27% of the leaders' bytes. A state now begins with an empty piece. Having the gateway split the first request would have served old libraries too, but two commands would then share one request ID.
+
+## Writing once
+
+| Option | Verdict |
+|---|---|
+| Pieces in files of their own, or references to the log in the store | Not built. Snapshots, backups, the scrubber and repairs would all have to follow them, and a damaged log would cost stored data. |
+| Pieces written to the store ahead of their checkpoint | Not built. A crash leaves records that no state knows of. |
+| **Pieces stay in the log, and the checkpoint waits** | Chosen. No format changes. The second write still happens, but after the wave. |
+| Starting the disk on each 2 MiB of a batch with `sync_file_range` | Dropped. A script gained about 30% in noisy runs, but off ext4 Pebble makes that call a full sync. |
+
+One checkpoint of 6 GB would keep everything else in memory for 15 s, and stop all applying once that is full. So it goes in slices of shards. Any checkpoint that other work calls for still writes the pieces, and a backup takes them in one.
+
+The log is now the only local copy of a piece for up to a minute. If it is damaged meanwhile, the node stops and is repaired, where a checkpoint would have saved the piece from memory.
+
+## What gateways count
+
+I assumed that the link's windows paced pieces, as [an earlier entry](../jobs/storing-saves-once.md) does. They never have: `WriteBytes` left pieces out, so each cost one unit and no backlog. These are single runs of 400 states of 2 MB, with three nodes and the fleet on four shared cores:
+
+| Pieces count | 256 MiB: seconds; a neighbour's longest wait, ms | 2 GiB |
+|---|---|---|
+| For nothing | 5.0; 264 | 4.4; 505 |
+| **As backlog** | 4.2; 98 | 3.7; 193 |
+| As backlog, and by their bytes in the windows | 5.1; 102 | 2.7; 69 |
+
+The last is [a small patch](waves-of-saves-windows.patch). It looks best here, but it leaves a gateway as little as one piece for each node, and it has not been run across zones or on six servers.
+
+## Figures
+
+Each is one run. The six servers were different machines each time, and the host stole a third of some in the first run.
+
+| Six servers, 6,000 states | Stored | Elections | The neighbour's p99 | Largest node |
+|---|--:|--:|--:|--:|
+| Before | 1,081 resumed | 135 | 32 s, from when it was due | 3.3 GB |
+| With turns, scattered pieces and the leaders' bound | 3,956 | 3 | 99 ms | |
+| And with the checkpoint put off | 3,828 | | 166 ms | 1.3 GB |
+
+In the last run the disks were not the limit, so it does not show what writing once gains. Each took 130 to 190 MB/s for its log, and nothing else until the wave was over.
+
+| Three nodes of 256 MiB on four shared cores | Result |
+|---|---|
+| 1,000 states of 1 MB from 500 machines | All in 12 s and 255 MiB, with turns alone. Before, 20 in 30 s and up to 980 MiB. |
+| 2,400 such states with a grace of 2 s | 999 were whole, for the logged bytes of 1,001, in 226 MiB. All jobs were back after 8 s. |
+| 504 states of 2 MB from the library of 0.6 | All were stored, in 226 MiB. |
+
+## What stands in the way
+
+On those six servers it was the network. Bare TCP among them brought each 245 to 440 MB/s, so the slowest needs 31 s for its 7.7 GB, and even scattering makes it everybody's pace. From the tenth second, the resumed jobs' fetches took a third of that. They now yield to a backlog of saves.
+
+A gateway could also send a state's pieces only to shards that it leads, for three crossings in place of 3.8. The mapping would then have to be stored with each value.
+
+One connection offers only two states at a time, so a machine's later states learn that they are too late only when they reach the queue.

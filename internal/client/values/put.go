@@ -22,6 +22,8 @@ const (
 	touchEvery = limits.PutIdle / 6
 	// withdrawalWait is how long a put that has failed waits for its own deletion.
 	withdrawalWait = time.Second
+	// A state of this size begins with an empty piece, which keeps its bytes off its claim's shard.
+	leastHeadlessBytes = 64 << 10
 )
 
 // errGivenUp has an outage's code, since nothing is wrong with the put, and nothing is stored.
@@ -80,15 +82,20 @@ func (p *put) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	reply, err := p.send(ctx, wire.OpBeginPut, nil, first.Bytes())
-	if pieceBuffers.Put(first); err != nil {
+	defer pieceBuffers.Put(first)
+	head, ahead := first.Bytes(), []byte(nil)
+	if p.isState && first.Len() >= leastHeadlessBytes && p.Session.ClusterVersion() >= wire.Version7 {
+		head, ahead = nil, head
+	}
+	reply, err := p.send(ctx, wire.OpBeginPut, nil, head)
+	if err != nil {
 		return err
 	} else if len(reply.Values) != 1 {
 		return errcode.New(errcode.Invalid, "the node answered a put without a value")
 	}
 	p.value.Shard, p.value.Serial = reply.Values[0].Shard, reply.Values[0].Serial
-	if p.value.Size == limits.PieceBytes {
-		err = p.sendLaterPieces(ctx)
+	if p.value.Size == limits.PieceBytes || ahead != nil {
+		err = p.sendLaterPieces(ctx, ahead)
 	}
 	if err == nil {
 		p.value.Hash = p.hash.Sum(nil)
@@ -123,7 +130,8 @@ func (p *put) read() (*bytes.Buffer, error) {
 	return piece, err
 }
 
-func (p *put) sendLaterPieces(ctx context.Context) error {
+// sendLaterPieces begins with ahead, unless that is nil.
+func (p *put) sendLaterPieces(ctx context.Context, ahead []byte) error {
 	name := wire.Value{Shard: p.value.Shard, Serial: p.value.Serial}
 	senders, sending := errgroup.WithContext(ctx)
 	senders.SetLimit(p.window())
@@ -132,7 +140,16 @@ func (p *put) sendLaterPieces(ctx context.Context) error {
 			_, _ = p.send(sending, wire.OpPutPiece, &name, nil) // The pieces meet any error too.
 		}
 	}()
-	for next, isFull := name, true; isFull; {
+	next := name
+	if ahead != nil {
+		next.Piece++
+		value := next
+		senders.Go(func() error {
+			_, err := p.send(sending, wire.OpPutPiece, &value, ahead)
+			return err
+		})
+	}
+	for isFull := p.value.Size == limits.PieceBytes; isFull; {
 		piece, err := p.read()
 		next.Piece++
 		// After a failure one more piece is sent, so that a cancelled put fails as a request does.

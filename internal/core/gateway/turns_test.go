@@ -134,3 +134,43 @@ func TestAFirstPieceThatComesBeforeItsTurnWaitsAndReachesNoShard(t *testing.T) {
 	require.EqualValues(t, 2, *put.Claim)
 	require.Len(t, put.Data, limits.PieceBytes)
 }
+
+func TestFetchesOfStatesYieldToABacklogOfSaves(t *testing.T) {
+	const fetches = 20
+	r := newRig(t, wire.Version7)
+	begun, waiting := r.takeAllTurns(1<<30), r.connect(1)
+	keepBusy := func() {
+		for id := range uint64(50) {
+			r.connect(1000 + uint64(r.now) + id).askTurn(1 << 30)
+		}
+		begun[0].storePiece(1)
+		r.pass(600 * time.Millisecond)
+	}
+	waiting.askTurn(1 << 30)
+	keepBusy()
+	keepBusy()
+	begun[0].storePiece(1)
+	for id := range uint64(fetches) {
+		r.connect(200 + id).send(wire.Request{Op: wire.OpGetState, Claim: &wire.ClaimID{Secret: id}, Value: &wire.Value{Serial: 1}})
+		_, call := expectCall[*command.GetState](r)
+		located := status(command.Done)
+		located.Body = wire.Append(nil, &command.OwnedValue{Value: wire.Value{Serial: command.ScatteredSerial | 1, Size: stateBytes}})
+		call.answer(located)
+	}
+	r.expectNoCall()
+	r.pass(200 * time.Millisecond)
+	require.InDelta(t, 6, len(r.calls), 2)
+	require.EqualValues(t, 1, r.calls[0].command.(*command.GetPiece).Value.Piece, "a state that began with no bytes has its first in piece 1")
+	r.pass(time.Second)
+	require.Len(t, r.calls, fetches)
+}
+
+func TestPiecesOnTheirWayCountAsBacklog(t *testing.T) {
+	r := newRig(t, wire.Version7)
+	r.connect(1).sendForState(wire.OpBeginPut, nil, fullPiece)
+	_, call := expectCall[*command.BeginPut](r)
+	require.EqualValues(t, limits.PieceBytes, r.gateway.Backlog())
+	call.answer(status(command.Done))
+	r.endTurn()
+	require.Zero(t, r.gateway.Backlog())
+}

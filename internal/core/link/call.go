@@ -91,6 +91,7 @@ func (l *Links) CallFor(origin Origin, shard uint32, c command.Command, handler 
 		}
 	}
 	call.origin, call.Cost = origin, command.CostOf(c, call.bytes+call.updateBytes)
+	call.bytes += command.PieceBytes(c) // A piece takes memory, but little of a window, since turns and leaders pace those.
 	l.account(s, call.bytes, call.updateBytes)
 	l.number(call)
 	if check, ok := c.(*command.BagVersions); ok {

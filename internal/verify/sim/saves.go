@@ -240,6 +240,10 @@ func (r *savingRun) put(t *world.Task, pieces [][]byte, asState bool) *wire.Valu
 	if asState && r.s.Chance(0.5) { // Older libraries do not ask, and a client may also go on without its turn.
 		r.c.do(t, wire.Request{Op: wire.OpAskTurn, Space: r.space, ForClaim: &r.claim, Value: &wire.Value{Size: uint64(r.s.Rand.IntN(3 * limits.PieceBytes))}})
 	}
+	size := uint64((len(pieces)-1)*limits.PieceBytes + len(pieces[len(pieces)-1]))
+	if asState && r.s.Chance(0.5) {
+		pieces = slices.Concat([][]byte{nil}, pieces)
+	}
 	begun := ask(wire.OpBeginPut, wire.Value{}, pieces[0])
 	if begun.Code != "" {
 		return nil
@@ -250,7 +254,7 @@ func (r *savingRun) put(t *world.Task, pieces [][]byte, asState bool) *wire.Valu
 			return nil
 		}
 	}
-	v.Size, v.Hash = uint64((len(pieces)-1)*limits.PieceBytes+len(pieces[len(pieces)-1])), hash[:]
+	v.Size, v.Hash = size, hash[:]
 	if ask(wire.OpSealPut, v, nil).Code != "" {
 		return nil
 	}

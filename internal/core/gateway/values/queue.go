@@ -30,6 +30,9 @@ const (
 	idleAfter = time.Second
 	// An ask is answered within askFor. The state keeps its place for placeLasts, so that its client can ask again.
 	askFor, placeLasts = time.Second, 5 * time.Second
+	// Once states have waited for backlogReviews, only fetchesInReview pieces of saved states are read in each. In a wave
+	// those take the same network, and a late fetch only idles a slot, where a late save is lost.
+	backlogReviews, fetchesInReview = 10, 4
 	// reviewEvery is how often the timers run.
 	reviewEvery = 100 * time.Millisecond
 )
@@ -100,6 +103,8 @@ type queue struct {
 	storedBytes, reviews int
 	// storedAt is when a shard last confirmed a piece.
 	storedAt, reviewedAt time.Duration
+	// fetches are held back, oldest first. Each reports whether its request was still there.
+	fetches []func() bool
 }
 
 // join returns a state's turn, which waits at the end of the queue if it is new.
@@ -246,8 +251,10 @@ func (q *queue) unsend(t *turn, shard uint32, bytes int) {
 // stored notes that a shard has confirmed a piece after so long.
 func (q *queue) stored(t *turn, bytes int, took time.Duration) {
 	q.storedBytes, q.storedAt = q.storedBytes+bytes, q.now()
-	q.resize(bytes, took)
-	if t.stored += bytes; t.stored == t.size {
+	if bytes > 0 {
+		q.resize(bytes, took)
+	}
+	if t.stored += bytes; t.stored == t.size && t.size > 0 {
 		q.forget(t)
 	}
 	q.hear(t)
@@ -256,9 +263,13 @@ func (q *queue) stored(t *turn, bytes int, took time.Duration) {
 func (q *queue) resize(bytes int, took time.Duration) {
 	const memory = 16
 	q.delay, q.leastDelay = q.delay+(took-q.delay)/memory, min(q.leastDelay, took)
-	switch {
-	case q.delay-q.leastDelay > targetQueueing || q.isCrowded():
+	switch queueing := q.delay - q.leastDelay; {
+	case q.isCrowded():
 		q.window -= bytes / 2
+	case queueing > targetQueueing:
+		// In each round it loses up to half by the excess, and gains one state. So a gateway whose pieces take a little longer than the others' keeps a share.
+		excess := 1 - float64(targetQueueing)/float64(queueing)
+		q.window += int(float64(bytes) * (min(mostWeight/float64(q.window), 1.0/growthShare) - excess/2))
 	case q.waiting.Len() == 0:
 	case q.sentBytes < q.used/growthShare: // The states mostly wait for their clients, which are slow or far away.
 		q.window += bytes / 2
@@ -268,11 +279,31 @@ func (q *queue) resize(bytes int, took time.Duration) {
 	q.window = max(min(q.window, q.memory/mostShare), leastWindow)
 }
 
+// isBacklogged reports whether states have been waiting for a while, and are getting through.
+func (q *queue) isBacklogged() bool {
+	return q.waiting.Len() > 0 && q.reviews > backlogReviews && q.now()-q.storedAt < idleAfter
+}
+
+// fetch starts the read of a state's piece, now or later.
+func (q *queue) fetch(start func() bool) {
+	if q.isBacklogged() {
+		q.fetches = append(q.fetches, start)
+	} else {
+		start()
+	}
+}
+
 // tick runs the timers.
 func (q *queue) tick() {
 	now := q.now()
-	if len(q.turns) == 0 || now-q.reviewedAt < reviewEvery {
+	if len(q.turns)+len(q.fetches) == 0 || now-q.reviewedAt < reviewEvery {
 		return
+	}
+	for started := 0; len(q.fetches) > 0 && (started < fetchesInReview || !q.isBacklogged()); q.fetches = q.fetches[1:] {
+		if q.fetches[0]() {
+			started++
+		}
+		q.fetches[0] = nil
 	}
 	for _, t := range slices.Clone(q.underWay) {
 		switch silence := now - t.heardAt; {

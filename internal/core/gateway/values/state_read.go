@@ -9,7 +9,10 @@ import (
 )
 
 // stateRead gets a piece of a saved state. Only the claim's shard knows where that is, so a client can read no other job's.
-type stateRead struct{ kernel.ReadOnly }
+type stateRead struct {
+	kernel.ReadOnly
+	queue *queue
+}
 
 func (o *stateRead) Validate(*kernel.Preparer) error {
 	if o.Value == nil {
@@ -19,7 +22,14 @@ func (o *stateRead) Validate(*kernel.Preparer) error {
 }
 
 func (o *stateRead) Start() {
-	o.locate(func(state *command.OwnedValue) { o.InTurn(kernel.ValuePiece, func() { o.getPiece(state) }) })
+	o.locate(func(state *command.OwnedValue) {
+		o.queue.fetch(func() bool {
+			if !o.Ended() {
+				o.InTurn(kernel.ValuePiece, func() { o.getPiece(state) })
+			}
+			return !o.Ended()
+		})
+	})
 }
 
 // locate ends the request unless the state is a large value, and still the job's last.
@@ -32,6 +42,9 @@ func (o *stateRead) locate(found func(*command.OwnedValue)) {
 			o.Fail(err)
 		} else {
 			state.Value.Hash, state.Value.Piece = slices.Clone(state.Value.Hash), o.Value.Piece
+			if command.IDOf(&state.Value).IsHeadless() && state.Value.Size > 0 {
+				state.Value.Piece++
+			}
 			found(&state)
 		}
 	})

@@ -101,7 +101,7 @@ func (o *valueRequest) countPiece() {
 	case t == nil:
 	case o.Op == wire.OpSealPut || o.Op == wire.OpDeleteValue:
 		o.queue.forget(t)
-	case len(o.Body) > 0:
+	case len(o.Body) > 0 || o.Op == wire.OpBeginPut:
 		o.turn = t
 		o.queue.sent(t, o.shard, len(o.Body))
 	}

@@ -48,7 +48,7 @@ func (r *Room) OperationFor(op wire.Op) kernel.Operation {
 	case wire.OpAskTurn:
 		return &turnRequest{queue: &r.queue}
 	case wire.OpGetState:
-		return new(stateRead)
+		return &stateRead{queue: &r.queue}
 	case wire.OpValues:
 		return new(listing)
 	default:
@@ -72,7 +72,7 @@ func (o *valueRequest) Validate(*kernel.Preparer) error {
 		return errNoSuchValue
 	case len(o.Body) > limits.PieceBytes:
 		return errcode.New(errcode.TooLarge, "a piece of %d bytes is over the limit of %d", len(o.Body), limits.PieceBytes)
-	case v.Size > limits.ValueBytes || uint64(v.Piece) >= wire.Pieces(limits.ValueBytes):
+	case v.Size > limits.ValueBytes || uint64(v.Piece) >= command.IDOf(v).Pieces(limits.ValueBytes):
 		return wire.ErrValueTooLarge
 	case o.Op == wire.OpSealPut && len(v.Hash) < sha256.Size:
 		return errcode.New(errcode.Invalid, "a put is sealed with its SHA-256")

@@ -28,6 +28,18 @@ func IDOf(v *wire.Value) ValueID { return ValueID{v.Shard, v.Serial} }
 // behind its home, so all the states of one bag are on the same few, and their nodes have unequal shares.
 const ScatteredSerial = 1 << 62
 
+// IsHeadless reports whether the value is a state whose put began with no bytes. Its piece 0 is empty, and the
+// state's are numbered from 1. So the one shard that has all of a bag's claims takes no more bytes than any other.
+func (id ValueID) IsHeadless() bool { return id.Serial&ScatteredSerial != 0 && id.Serial&1 == 1 }
+
+// Pieces is how many the value has, if it has this size.
+func (id ValueID) Pieces(size uint64) uint64 {
+	if id.IsHeadless() && size > 0 {
+		return wire.Pieces(size) + 1
+	}
+	return wire.Pieces(size)
+}
+
 // ShardOf returns the shard that has one of the value's pieces. The mapping is part of the stored format.
 func (id ValueID) ShardOf(piece, shards uint32) uint32 {
 	const others, goldenRatio = limits.ValueShards - 1, 0x9e3779b97f4a7c15
@@ -62,6 +74,17 @@ type PutPiece struct {
 	Piece  uint32
 	ForJob bool
 	Data   []byte `msg:",zerocopy"`
+}
+
+// PieceBytes is the size of the piece that a command brings, if any.
+func PieceBytes(c Command) int {
+	switch c := c.(type) {
+	case *BeginPut:
+		return len(c.Data)
+	case *PutPiece:
+		return len(c.Data)
+	}
+	return 0
 }
 
 // SealPut says that all of an open put's pieces are stored.

@@ -94,12 +94,15 @@ func (m *Machine) beginPut(c *command.BeginPut, _ *command.Pick) command.Outcome
 	case len(ps.all)-m.ownPuts(c.Claim) >= limits.ShardPuts:
 		return command.Refuse(errcode.New(errcode.Overloaded, "shard %d has %d values that are being put or deleted, which is its limit", m.shard, limits.ShardPuts))
 	}
-	m.nextSerial()
+	isHeadless := m.Version() >= wire.Version7 && len(c.Data) == 0 && command.IsStateSpace(c.Space)
+	if m.nextSerial(); (command.ValueID{Serial: ps.lastSerial}).IsHeadless() != isHeadless {
+		m.nextSerial()
+	}
 	p := &putRecord{Space: c.Space, Value: wire.Value{Shard: m.shard, Serial: ps.lastSerial}, Spread: 1}
 	if c.Claim != nil {
 		p.Claim = new(*c.Claim)
 	}
-	if len(c.Data) == limits.PieceBytes {
+	if len(c.Data) == limits.PieceBytes || isHeadless {
 		p.Spread = limits.ValueShards
 	}
 	m.keepPut(p)
@@ -131,7 +134,8 @@ func (m *Machine) sealPut(c *command.SealPut, _ *command.Pick) command.Outcome {
 	}
 	p := m.puts.all[c.Value.Serial]
 	m.removePut(p)
-	p.Value.Size, p.Value.Hash, p.Spread = c.Value.Size, bytes.Clone(c.Value.Hash), spreadOf(c.Value.Size)
+	p.Value.Size, p.Value.Hash = c.Value.Size, bytes.Clone(c.Value.Hash)
+	p.Spread = spreadOf(&p.Value)
 	if p.Claim != nil {
 		m.keepPut(p)
 	} else {
@@ -140,7 +144,9 @@ func (m *Machine) sealPut(c *command.SealPut, _ *command.Pick) command.Outcome {
 	return command.Outcome{Status: command.Done}
 }
 
-func spreadOf(size uint64) uint32 { return uint32(min(wire.Pieces(size), limits.ValueShards)) }
+func spreadOf(v *wire.Value) uint32 {
+	return uint32(min(command.IDOf(v).Pieces(v.Size), limits.ValueShards))
+}
 
 func putEnded(forJob bool) command.Outcome {
 	if forJob {
@@ -209,7 +215,7 @@ func (m *Machine) liveValue(space, serial uint64) *putRecord {
 	if record, isStored := m.store.Get(space, ValueKey(serial)); isStored {
 		p := &putRecord{Space: space}
 		base.Decode(record, &p.Value)
-		p.Spread = spreadOf(p.Value.Size)
+		p.Spread = spreadOf(&p.Value)
 		return p
 	}
 	if p := m.puts.all[serial]; p != nil && !p.IsDoomed && p.Space == space {

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import hashlib
 import io
+import itertools
 import os
 import re
 from collections import deque
@@ -28,6 +29,8 @@ _PIECES_IN_FLIGHT = 8
 _PIECE_HEAD_BYTES = 6
 _TOUCH_SECONDS = 5.0
 _VERSION_WITH_TURNS = 7
+# A state of this size begins with an empty piece, which keeps its bytes off its claim's shard.
+_LEAST_HEADLESS_BYTES = 64 << 10
 # In a buffer's format, these are the names of fields, and the codes of objects and other pointers.
 _FIELD_NAME, _POINTER = re.compile(":[^:]*:"), re.compile("[OPXz&]|Z(?![efdg])")
 
@@ -60,22 +63,23 @@ class Transfer(Calls):
             _check_size(size := state.seek(0, os.SEEK_END))
             state.seek(0)
             try:
-                self._await_turn(space, claim, size)
-                value: Message = self._put_once(space, _read_pieces(state), owner).request(0)[
-                    "value"
-                ]
+                pieces = _read_pieces(state)
+                if self._await_turn(space, claim, size) and size >= _LEAST_HEADLESS_BYTES:
+                    pieces = itertools.chain([b""], pieces)
+                value: Message = self._put_once(space, pieces, owner).request(0)["value"]
                 return value
             except NoValue:  # The cluster has given the put up during an outage.
                 continue
             finally:
                 self.abandon()
 
-    def _await_turn(self, space: int, claim: ClaimID, size: int) -> None:
-        """In a wave of saves, a node lets only some states be put at a time."""
+    def _await_turn(self, space: int, claim: ClaimID, size: int) -> bool:
+        """A node lets only some states be put at a time. Return False if it is too old for that."""
         ask = {"op": wire.ASK_TURN, "space": space, "for_claim": claim, "value": {"size": size}}
         while self._client.link().cluster_version >= _VERSION_WITH_TURNS:
             if self.call(dict(ask)).get("changed"):
-                return
+                return True
+        return False
 
     def get_state(self, space: int, claim: ClaimID, saved: Message, write: cache.Write) -> None:
         """Fetch the state that a claim's note describes."""

@@ -3,6 +3,7 @@ package values
 import (
 	"slices"
 
+	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 )
 
@@ -10,7 +11,7 @@ import (
 // all its calls again when a stream restarts, and the copies that wait here then go, where those in the log would pile up.
 
 func (l *Leader) servePiece(c *kernel.Call) {
-	if len(l.held) == 0 && l.needs.HasRoomForPiece() {
+	if command.PieceBytes(c.Command) == 0 || len(l.held) == 0 && l.needs.HasRoomForPiece() {
 		l.Propose(c)
 		return
 	}

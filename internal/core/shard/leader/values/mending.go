@@ -135,7 +135,7 @@ func (m *mending) checkValues(sealed []wire.Value, from uint64) {
 func (m *mending) pieceChecks(space uint64, values []wire.Value) (checks []mendingCall) {
 	wanted := map[uint32][]command.PieceCount{}
 	for _, v := range values {
-		pieces, counts := uint32(wire.Pieces(v.Size)), map[uint32]uint32{}
+		pieces, counts := uint32(command.IDOf(&v).Pieces(v.Size)), map[uint32]uint32{}
 		if pieces <= 1 {
 			continue
 		}

@@ -79,7 +79,7 @@ func (l *Leader) serveListStuck(c *kernel.Call, asked *command.ListStuck) {
 			if w := l.roomWaits[job.Claim]; w != nil {
 				size = max(size, w.reached[v.Serial])
 			}
-			places, among := min(wire.Pieces(size), limits.ValueShards), uint64(0)
+			places, among := min(command.IDOf(v).Pieces(size), limits.ValueShards), uint64(0)
 			for place := range uint32(places) {
 				if isAsked[command.IDOf(v).ShardOf(place, asked.Of)] {
 					among++
