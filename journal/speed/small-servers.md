@@ -32,7 +32,7 @@ Servers with a third of a core for 70,000 slots lost 70% before moves were held 
 
 ## What is left
 
-Four cores still lose 21 to 31%, and do not catch up within 32 s, although the steady work needs only 3.2. An overloaded job costs 60 to 80 µs, where a steady one costs 32.
+[Later work](boots-and-restarts.md) took up these points. Four cores still lose 21 to 31%, and do not catch up within 32 s, although the steady work needs only 3.2. An overloaded job costs 60 to 80 µs, where a steady one costs 32.
 
 - Each waiting machine pings about once a second. That is 17,000 to 19,000 pings, or twice the settles.
 - A loop that gives up on its ask claims from another shard, and its finishes then need a request for each.
