@@ -65,20 +65,28 @@ func (s *Space) AwaitFinishes(ctx context.Context) error {
 }
 
 func (s *Space) awaitLoops(ctx context.Context, request *wire.Request, pattern []byte) error {
-	pipelines, await := s.pipelines.list(), (*pipeline).awaitVisibleToStranger
+	pipelines, isOwn := s.pipelines.list(), false
 	if h := handlingOf(ctx); h != nil {
-		pipelines, await = h.loop.pipelinesOfWorker(), (*pipeline).awaitVisible // the other loops are other workers
+		pipelines, isOwn = h.loop.pipelinesOfWorker(), true // the other loops are other workers
 		defer h.noteHeldUp()()
 	}
 	for _, p := range pipelines {
 		if p == nil || pattern != nil && p.loop.space.Name != s.Name {
 			continue
 		}
-		if err := await(p, ctx, request, pattern); err != nil {
+		if err := p.awaitVisibleTo(ctx, isOwn, request, pattern); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// awaitVisibleTo makes direct calls, since one through a function value would put every caller's request on the heap.
+func (p *pipeline) awaitVisibleTo(ctx context.Context, isOwnWorker bool, request *wire.Request, pattern []byte) error {
+	if isOwnWorker {
+		return p.awaitVisible(ctx, request, pattern)
+	}
+	return p.awaitVisibleToStranger(ctx, request, pattern)
 }
 
 func (l *loop) pipelinesOfWorker() (all []*pipeline) {

@@ -67,13 +67,20 @@ func (s *Session) Do(ctx context.Context, request *wire.Request) (*wire.Reply, e
 // If ctx ends first, Call waits briefly for a write's outcome. It returns the
 // result if the write won, "timeout" or "unavailable" if it is sure to change
 // nothing, and "outcome unknown" otherwise. These errors also match ctx's.
-func (s *Session) Call(ctx context.Context, request *wire.Request) (wire.Reply, error) {
+func (s *Session) Call(ctx context.Context, request *wire.Request) (reply wire.Reply, err error) {
+	err = s.CallInto(ctx, request, &reply)
+	return reply, err
+}
+
+// CallInto is Call for a caller that may wait for long among many others. Each function that returns a Reply has over
+// a kilobyte of copies on its stack, so a few in a row would give every waiting goroutine 16 KiB in place of 4.
+func (s *Session) CallInto(ctx context.Context, request *wire.Request, reply *wire.Reply) error {
 	c, err := s.begin(ctx, request, true)
 	if err != nil {
-		return wire.Reply{}, err
+		return err
 	}
 	s.unlockAndFlush()
-	return s.await(ctx, c)
+	return s.awaitInto(ctx, c, reply)
 }
 
 // Queue is Call without a goroutine that waits. It never blocks, and the request leaves with the
@@ -142,12 +149,18 @@ func (s *Session) begin(ctx context.Context, request *wire.Request, mayWait bool
 	return c, nil
 }
 
-func (s *Session) await(ctx context.Context, c *call) (wire.Reply, error) {
+func (s *Session) await(ctx context.Context, c *call) (reply wire.Reply, err error) {
+	err = s.awaitInto(ctx, c, &reply)
+	return reply, err
+}
+
+func (s *Session) awaitInto(ctx context.Context, c *call, reply *wire.Reply) error {
 	if err := s.awaitEnd(ctx, c); err != nil {
 		s.MeetTrouble(err)
-		return wire.Reply{}, err
+		return err
 	}
-	reply, err := c.reply, c.err
+	*reply = c.reply
+	err := c.err
 	s.mu.Lock()
 	s.recycle(c)
 	if len(s.unreleased) > 0 {
@@ -159,7 +172,7 @@ func (s *Session) await(ctx context.Context, c *call) (wire.Reply, error) {
 	if err != nil && errcode.IsTrouble(err) {
 		s.MeetTrouble(err)
 	}
-	return reply, err
+	return err
 }
 
 // awaitEnd returns an error if c is no longer the caller's.
@@ -395,10 +408,20 @@ func (s *Session) awaitOutcome(c *call, cause error) (ended bool) {
 
 // TimedOut returns the error of a call that cause ended before it could change anything.
 func TimedOut(cause error) error {
-	if errors.Is(cause, context.Canceled) || errors.Is(cause, context.DeadlineExceeded) {
-		return fmt.Errorf("%w: %w", errcode.New(errcode.Timeout, errcode.TimedOutAtClient), plainly{cause})
+	switch {
+	case cause == context.DeadlineExceeded: //nolint:errorlint // A wrapped one has words of its own.
+		return errPastDeadline
+	case errors.Is(cause, context.Canceled) || errors.Is(cause, context.DeadlineExceeded):
+		return timedOutBy(cause)
 	}
 	return cause
+}
+
+// errPastDeadline is made once, since in an overload most calls may end with it.
+var errPastDeadline = timedOutBy(context.DeadlineExceeded)
+
+func timedOutBy(cause error) error {
+	return fmt.Errorf("%w: %w", errcode.New(errcode.Timeout, errcode.TimedOutAtClient), plainly{cause})
 }
 
 func outcomeUnknown(cause error) error {

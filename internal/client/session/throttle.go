@@ -17,6 +17,9 @@ import (
 // The limit falls with each reply that has mostly waited for room, and rises with the others. But replies come too late to stop the
 // first burst of an overload, and parked takes get none. So a limit begins as soon as many takes are open. While takes wait for it,
 // the session pings, and doubles it with each pong which says that none is held back. A crowd is thus parked within a few round trips.
+//
+// Takes often lead to outs on another node. If that is the slower one, the overload would only move there. So while the session's outs
+// are held back, a take that ends lets the next one go only once an out has ended too.
 
 const (
 	leastTakes, firstTakes = 2, 16
@@ -28,6 +31,8 @@ const (
 	takesStep = 0.25
 	// A throttle outlasts the last take that waited or was held back by throttleMemory, or the next burst would pass whole.
 	throttleMemory = 2 * time.Second
+	// Takes keep in step with outs for so long after an out that was held back.
+	heldOutMemory = 250 * time.Millisecond
 )
 
 // takeKind is what takes must have in common to stand for each other.
@@ -44,7 +49,9 @@ type throttle struct {
 	limit    float64
 	underWay int
 	// waking are those of underWay whose callers have yet to send them.
-	waking  int
+	waking int
+	// ahead is the room that ended takes have left, and that stays unused until as many outs have ended.
+	ahead   int
 	waiting list.List
 	// took is how long the last take that was held back was under way, and heldAt when it ended.
 	took, heldAt time.Duration
@@ -58,6 +65,10 @@ type burstWatch struct {
 	lastPattern uint64
 	// askedOn is the connection that owes a pong with roomSlot, or nil.
 	askedOn *connection
+	// askAgainAt is when a reply next makes the session ask.
+	askAgainAt time.Duration
+	// inStepUntil is how long takes keep in step with outs.
+	inStepUntil time.Duration
 }
 
 // waitingTake has its turn closed once it counts as under way.
@@ -133,7 +144,7 @@ func (s *Session) throttleFor(r *wire.Request) *throttle {
 	return s.addThrottle(kindOf(r), s.outstanding, now()-throttleMemory)
 }
 
-func (t *throttle) hasRoom() bool { return t.underWay < int(t.limit) }
+func (t *throttle) hasRoom() bool { return t.underWay < max(int(t.limit)-t.ahead, leastTakes) }
 
 // mayDouble is false while replies set the limit. That also covers a node of release 0.6, whose pongs never say that takes are held back.
 func (t *throttle) mayDouble() bool {
@@ -147,7 +158,17 @@ func (s *Session) askForRoom(t *throttle) {
 	}
 }
 
-// hearOfRoom takes in a pong. After one that says no, the next take or the watchdog's next ping asks again.
+// askAgainIfDue stands in for the watchdog, which never pings while replies keep coming.
+func (s *Session) askAgainIfDue() {
+	if at := now(); at >= s.burst.askAgainAt {
+		s.burst.askAgainAt = at + pingAfter
+		for _, t := range s.throttles {
+			s.askForRoom(t)
+		}
+	}
+}
+
+// hearOfRoom takes in a pong. After one that says no, a new take, a later reply or the watchdog's ping asks again.
 func (s *Session) hearOfRoom(pong *wire.Reply) {
 	if pong.Slot == roomSlot {
 		s.burst.askedOn = nil
@@ -156,15 +177,23 @@ func (s *Session) hearOfRoom(pong *wire.Reply) {
 		return
 	}
 	for _, t := range s.throttles {
-		if t.mayDouble() {
+		if !s.keepsInStep(t) && t.mayDouble() {
 			t.limit *= 2
-			t.letGo()
 		}
+		t.letGo()
 	}
 }
 
 // adjustThrottle takes in the final reply to c.
 func (s *Session) adjustThrottle(c *call, reply *wire.Reply) {
+	if len(s.throttles) > 0 {
+		defer s.askAgainIfDue()
+	}
+	if c.request.Op == wire.OpOut {
+		s.followOut(reply)
+	} else if c.throttle != nil && s.keepsInStep(c.throttle) {
+		c.throttle.ahead = min(c.throttle.ahead+1, int(c.throttle.limit))
+	}
 	switch t := c.throttle; {
 	case t == nil && reply.HeldBack && isThrottled(&c.request) && s.outstanding > firstTakes:
 		s.addThrottle(kindOf(&c.request), firstTakes, now())
@@ -173,11 +202,34 @@ func (s *Session) adjustThrottle(c *call, reply *wire.Reply) {
 		t.limit, t.took = max(t.limit-takesStep, leastTakes), now()-c.throttledAt
 		t.heldAt, t.neededAt = now(), now()
 	case reply.Code != "": // A time-out is no sign of room.
+	case t.ahead > 0:
+		t.neededAt = now()
 	case t.waiting.Len() > 0:
 		t.limit, t.neededAt = t.limit+takesStep, now()
 	case now()-t.neededAt >= throttleMemory:
 		s.dropThrottle(t)
 	}
+}
+
+func (s *Session) followOut(reply *wire.Reply) {
+	if reply.HeldBack {
+		s.burst.inStepUntil = now() + heldOutMemory
+	}
+	for _, t := range s.throttles {
+		if t.ahead > 0 {
+			t.ahead--
+			t.letGo()
+		}
+	}
+}
+
+// keepsInStep reports whether takes must still wait for outs, and otherwise gives t its room back.
+func (s *Session) keepsInStep(t *throttle) bool {
+	if now() >= s.burst.inStepUntil {
+		t.ahead = 0
+		return false
+	}
+	return true
 }
 
 // leaveThrottle ends a take's time under way, and lets the next ones go.

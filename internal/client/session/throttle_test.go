@@ -154,6 +154,35 @@ func TestTheFirstBurstWaitsInTheSessionUntilTheNodeShowsRoom(t *testing.T) {
 	})
 }
 
+func TestACrowdIsParkedWhileOtherRepliesKeepTheWatchdogQuiet(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
+		const crowd = 500
+		n.mu.Lock()
+		n.holdsBack = true
+		n.mu.Unlock()
+		for range crowd {
+			begin(t.Context(), s, take)
+		}
+		time.Sleep(time.Millisecond)
+		parked := len(n.arrived())
+		n.mu.Lock()
+		n.holdsBack = false
+		n.mu.Unlock()
+		for range 10 {
+			begin(t.Context(), s, out)
+			for _, request := range n.arrived() {
+				if request.Op == wire.OpOut {
+					n.reply(request, wire.Reply{})
+				} else {
+					parked++
+				}
+			}
+			time.Sleep(pingAfter / 5)
+		}
+		require.Equal(t, crowd, parked)
+	})
+}
+
 func TestTakesOfDifferentPatternsNeverWaitInTheSession(t *testing.T) {
 	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
 		for i := range 10 * manyOpen {
@@ -183,6 +212,47 @@ func TestTheNewestTakeGoesFirstOnceTheOldestHasUsedHalfItsTime(t *testing.T) {
 			n.reply(underWay[1+i], won)
 			require.EqualValues(t, next, n.expect(wire.OpIn).Max)
 		}
+	})
+}
+
+func TestTakesKeepInStepWithOutsThatAreHeldBack(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
+		underWay := fillThrottle(t, s, n)
+		for range 10 {
+			begin(t.Context(), s, out)
+		}
+		outs := n.arrived()
+		for range 100 {
+			begin(t.Context(), s, take)
+		}
+		n.reply(outs[0], wire.Reply{HeldBack: true})
+		for _, request := range underWay {
+			n.reply(request, won)
+		}
+		require.Len(t, n.arrived(), leastTakes)
+		for _, request := range outs[1:] {
+			n.reply(request, wire.Reply{HeldBack: true})
+		}
+		more := len(n.arrived())
+		require.Equal(t, len(outs)-1-leastTakes, more, "each out lets one take go")
+
+		time.Sleep(time.Second)
+		require.Len(t, n.arrived(), firstTakes-leastTakes-more, "the room comes back with no further reply")
+	})
+}
+
+func TestATakeWhoseTimeEndsAsItsTurnComesIsNotSent(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
+		fillThrottle(t, s, n)
+		ctx, cancel := context.WithCancel(t.Context())
+		late := begin(ctx, s, take)
+		synctest.Wait()
+		s.mu.Lock()
+		s.leaveThrottle(s.throttles[kindOf(&take)])
+		cancel()
+		s.mu.Unlock()
+		require.ErrorIs(t, (<-late).err, context.Canceled)
+		n.expectNothing()
 	})
 }
 

@@ -142,6 +142,7 @@ func (r *overloadRun) measure(ctx context.Context) {
 	})
 	r.report.setRate("offered_jobs", r.begun.Load()-begun, r.Duration)
 	r.report.setRate("shed_jobs", r.shed.Load()-shed, r.Duration)
+	r.report["uncollected_results"] = r.done.Load()*overloadPoses - r.jobs.collected.Load()
 	r.reportUsage(p, before, r.measureUsage(ctx))
 
 	r.report.setMillis("backlog", r.awaitBacklog(ctx, calmFactor*capacity))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/tools/bench/ledger"
@@ -23,7 +24,8 @@ var (
 
 // overloadJobs is the tuples of an Overload, and their audit.
 type overloadJobs struct {
-	loaded int64
+	loaded    int64
+	collected atomic.Int64
 	// seen has a mark for each of a job's results, and the next one if the job itself was left.
 	seen ledger.Ledger
 }
@@ -67,7 +69,7 @@ func (j *overloadJobs) collect(ctx context.Context, client *shardline.Client) er
 		for row := range batch.Rows() {
 			err = errors.Join(err, j.markResult(row))
 		}
-		if err != nil || batch.Len() < screen.BatchTuples {
+		if j.collected.Add(int64(batch.Len())); err != nil || batch.Len() < screen.BatchTuples {
 			return err
 		}
 	}

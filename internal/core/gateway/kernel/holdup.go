@@ -8,10 +8,10 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// wasMostlyHeld reports whether a take has waited for room for longer than for its shard. The library then sends fewer at once.
+// wasMostlyHeld reports whether a take or a small out has waited for room for longer than for its shard. The library then sends fewer takes.
 func (r *Request) wasMostlyHeld() bool {
 	const brief = 10 * time.Millisecond
-	if !r.isCalledTake() {
+	if isSmallOut := r.Op == wire.OpOut && len(r.calls) > 0 && r.calls[len(r.calls)-1].Class == link.Plain; !isSmallOut && !r.isCalledTake() {
 		return false
 	}
 	held := r.Gateway.Links.HeldFor(r.calls[len(r.calls)-1])
