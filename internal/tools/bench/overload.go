@@ -39,6 +39,8 @@ const (
 	// calmFactor is the load before and after the overload.
 	calmFactor = 0.3
 	offerEvery = 2 * time.Millisecond
+	// One collector alone would fall behind at an overload's delays. Part of each job would then stay undone, and the results' bag would widen.
+	overloadCollectors = 4
 	// recoveryTime passes between the backlog's end and the last measurement of the light users.
 	recoveryTime = 2 * time.Second
 )
@@ -107,7 +109,9 @@ func (o Overload) run(ctx context.Context, b *bench) error {
 		})
 	}
 	repeat(stockInterval, func() error { return r.jobs.topUp(running, all[0], r.done.Load()) })
-	repeat(stockInterval, func() error { return r.jobs.collect(running, all[1]) })
+	for range overloadCollectors {
+		repeat(stockInterval, func() error { return r.jobs.collect(running, all[1]) })
+	}
 	r.measure(running)
 	over.Store(true)
 	if err := errors.Join(stopLightUsers(), r.running.Wait(), ctx.Err()); err != nil {
