@@ -141,7 +141,7 @@ func (l *Leader) Tick() {
 		l.giveOut(b)
 		l.borrow(b)
 		l.tickPermits(b)
-		if b.isAwake = false; len(b.bucket.asks) > 0 || l.wantsLoans(b) || !b.permits.isIdle() {
+		if b.isAwake = false; len(b.bucket.asks) > 0 || l.wantsLoans(b) || b.hasPermitWork() {
 			l.wake(b)
 		}
 	}

@@ -31,8 +31,8 @@ type permits struct {
 	copies  []waitingCopy
 }
 
-func (p *permits) isIdle() bool {
-	return len(p.lots)+len(p.asking)+len(p.copies) == 0 && p.returned == 0
+func (p *permits) hasPermitWork() bool {
+	return len(p.lots)+len(p.asking)+len(p.copies) > 0 || p.returned != 0
 }
 
 type lot struct {
