@@ -53,6 +53,12 @@ I assumed that the link's windows paced pieces, as [an earlier entry](../jobs/st
 
 The last is [a small patch](waves-of-saves-windows.patch). It looks best here, but it leaves a gateway as little as one piece for each node, and it has not been run across zones or on six servers.
 
+## Two leads
+
+Claims that run out with unfinished puts no longer walk all unsaved records, since [3162](../bugs/3162-removing-saved-jobs-freezes.md) ordered those.
+
+The list of returned jobs did overflow. Neighbours with different counts of comebacks each took one of its 16,384 spans, so most of a large second wave went to the back of its bag. Past half of that limit they now share spans, with the higher count.
+
 ## Figures
 
 Each is one run. The six servers were different machines each time, and the host stole a third of some in the first run.
@@ -69,6 +75,7 @@ In the last run the disks were not the limit, so it does not show what writing o
 |---|---|
 | 1,000 states of 1 MB from 500 machines | All in 12 s and 255 MiB, with turns alone. Before, 20 in 30 s and up to 980 MiB. |
 | 2,400 such states with a grace of 2 s | 999 were whole, for the logged bytes of 1,001, in 226 MiB. All jobs were back after 8 s. |
+| 300 states of 2 MB over HTTP at once | All were stored and read back in 4 s, in 178 MiB. |
 | 504 states of 2 MB from the library of 0.6 | All were stored, in 226 MiB. |
 
 ## What stands in the way
