@@ -17,7 +17,7 @@
  *   7. A run may read its state at any time after its claim. If a copy has replaced that, the read ends the claim, at no cost.
  *   8. A copy's ending costs nothing. After many, the shard may give up a silent holder, which is that holder's failure.
  *   9. A run's first save may be tentative. That is refused while it would overtake the holder, and is then offered again.
- *  10. With TAKES_BACK, a run that is failing may replace its stored save by the state that it began from. The copy has begun from
+ *  10. TAKES_BACK is a design that the product does not have, since this model cannot see torn states. With it, a run that is failing may replace its stored save by the state that it began from. The copy has begun from
  *      the later state, so it stays, and rule 7 holds for it too. This is the one save that sets the stored state back.
  *
  * Checked: the stored state never goes back, is whole, and is at least every confirmed one. A run that descends from it can always

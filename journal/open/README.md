@@ -204,7 +204,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3446 | Loss | [Fixed](../bugs/3446-preemption-takes-back-a-save.md) in 0.7 |
 | 3447 | Other | [Open](../bugs/3447-failed-copies-park-a-healthy-job.md), and worse than 0.6: a healthy run is given up after many failed copies. Its file shows that never doing so would hang a bad job on a hung machine. |
 | 3448 | Other | [Fixed](../bugs/3448-failing-copy-overtakes-a-run.md) in 0.7 for a run's ending |
-| 3449 | Other | [Fixed](../bugs/3449-taking-back-ends-a-copy.md) in 0.7 |
+| 3449 | Other | [Open](../bugs/3449-taking-back-ends-a-copy.md), and worse than 0.6. A fix caused 3526 and 3527, and was undone. |
 | 3450 | Hang | [Fixed](../bugs/3450-wrong-address-in-a-job-is-excused.md) in 0.7, but for 3372 |
 | 3451 | Hang | Unchanged, and only read: a state or write above its space's whole quota is excused until that is raised, as the rule of the cluster's trouble says |
 | 3460 | Hang | [Fixed](../bugs/3460-bad-job-kills-restarted-workers.md) in 0.7, unless no worker meets the job after a success |

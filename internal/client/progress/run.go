@@ -74,9 +74,6 @@ type draft struct {
 	// isTentative is how it was last sent, and notBefore when it is sent again if that was refused.
 	isTentative bool
 	notBefore   time.Duration
-	// replaces is the serial of the run's save before it. takesBack is set if it was last sent to take that back from the cluster.
-	replaces  uint64
-	takesBack bool
 	// value is set once a large state has been put.
 	value *wire.Value
 	// hasLostValue is set once that has gone before its save, as it can in an outage. It is put once more.
@@ -169,7 +166,7 @@ func (r *Run) save(state State, isHurried bool) (serial uint64, err error) {
 		state.discard()
 		return 0, err
 	}
-	d := &draft{State: state, serial: s.nextSerial(), after: max(time.Since(r.start.At), 0), isFirst: r.made == 0, replaces: r.made}
+	d := &draft{State: state, serial: s.nextSerial(), after: max(time.Since(r.start.At), 0), isFirst: r.made == 0}
 	r.made, d.ranMillis = d.serial, uint64(d.after.Milliseconds())
 	if r.start.Saved != nil {
 		d.ranMillis += r.start.Saved.RanMillis
@@ -261,8 +258,6 @@ func (r *Run) beginSending(now time.Duration) *draft {
 		d.isFresh = time.Since(r.start.At)-d.after < freshFor || time.Since(d.heldUntil) < freshFor
 		// A copy's first state may be only what it has loaded, with a new date, and must not stop a run that is further on.
 		d.isTentative = r.start.IsCopy && d.isFirst && r.insisted != d.serial
-		// If the state that it withdraws was never stored, this one is news to the cluster, and so an ordinary save.
-		d.takesBack = d.isEarlier && r.stored == d.replaces
 	}
 	return d
 }

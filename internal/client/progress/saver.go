@@ -287,7 +287,7 @@ func (s *Saver) send(runs []*Run, linger time.Duration) {
 	for i, r := range runs {
 		d := r.sending
 		r.start.Meter.Sent(d.after)
-		saves[i] = wire.Save{Claim: r.claim.ID.Secret, Serial: d.serial + r.lead, RanMillis: d.ranMillis, Value: d.value, IsTentative: d.isTentative, TakesBack: d.takesBack}
+		saves[i] = wire.Save{Claim: r.claim.ID.Secret, Serial: d.serial + r.lead, RanMillis: d.ranMillis, Value: d.value, IsTentative: d.isTentative}
 		if d.value == nil {
 			saves[i].State = d.data
 		}

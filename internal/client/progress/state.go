@@ -22,8 +22,8 @@ type State struct {
 	file *sharedFile
 	size int64
 	// release gives up this state's share of the file, once.
-	release           func()
-	isHeld, isEarlier bool
+	release func()
+	isHeld  bool
 }
 
 // sharedFile is closed when the last state that has it is discarded.
@@ -91,17 +91,11 @@ func (s State) forSending() (State, error) {
 	}
 	data := make([]byte, s.size)
 	_, err = io.ReadFull(s.reader(), data)
-	return State{data: data, size: s.size, isHeld: s.isHeld, isEarlier: s.isEarlier}, err
+	return State{data: data, size: s.size, isHeld: s.isHeld}, err
 }
 
 // Size returns how many bytes the state has.
 func (s State) Size() int64 { return s.size }
-
-// Earlier returns the same state, marked as the one before the run's last save, which it takes back.
-func (s State) Earlier() State {
-	s.isEarlier = true
-	return s
-}
 
 // Share returns the same state for a second owner, without a copy.
 func (s State) Share() State {

@@ -23,8 +23,6 @@ type Save struct {
 	Value *Value `msg:"value,omitempty"`
 	// IsTentative has the save refused as shadowed if it would overtake the job's first run. It is ignored before Version7.
 	IsTentative bool `msg:"tentative,omitempty"`
-	// TakesBack says that the state is the one before the run's stored save, which may be torn. A second copy then goes on. It is ignored before Version7.
-	TakesBack bool `msg:"takes_back,omitempty"`
 }
 
 // Saved describes a job's last save, in its Note. OpGetState reads the state. A Saved never changes once it has been made.

@@ -10,8 +10,8 @@ import (
 func (z *Save) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.RanMillis == 0 {
 		zb0001Len--
@@ -28,10 +28,6 @@ func (z *Save) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.IsTentative == false {
 		zb0001Len--
 		zb0001Mask |= 0x20
-	}
-	if z.TakesBack == false {
-		zb0001Len--
-		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -71,11 +67,6 @@ func (z *Save) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "tentative"
 			o = append(o, 0xa9, 0x74, 0x65, 0x6e, 0x74, 0x61, 0x74, 0x69, 0x76, 0x65)
 			o = msgp.AppendBool(o, z.IsTentative)
-		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
-			// string "takes_back"
-			o = append(o, 0xaa, 0x74, 0x61, 0x6b, 0x65, 0x73, 0x5f, 0x62, 0x61, 0x63, 0x6b)
-			o = msgp.AppendBool(o, z.TakesBack)
 		}
 	}
 	return
@@ -146,12 +137,6 @@ func (z *Save) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsTentative")
 				return
 			}
-		case "takes_back":
-			z.TakesBack, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "TakesBack")
-				return
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -172,7 +157,7 @@ func (z *Save) Msgsize() (s int) {
 	} else {
 		s += z.Value.Msgsize()
 	}
-	s += 10 + msgp.BoolSize + 11 + msgp.BoolSize
+	s += 10 + msgp.BoolSize
 	return
 }
 

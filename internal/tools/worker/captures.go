@@ -53,7 +53,7 @@ func (c *captures) keepWhole(state progress.State) {
 // takeBack saves the version before the last write in place, if there is one. Like the failure, that is dropped if the worker is stopped within the grace.
 func (c *captures) takeBack() {
 	if c.before != nil {
-		_ = c.run.Save(c.before.Share().Earlier().Held()) // It is refused only if the claim has ended.
+		_ = c.run.Save(c.before.Share().Held()) // It is refused only if the claim has ended.
 	}
 }
 

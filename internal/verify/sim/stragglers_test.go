@@ -243,24 +243,6 @@ func TestAHolderWhoseStateWasReplacedCostsNoTryAndDropsNoState(t *testing.T) {
 	})
 }
 
-func TestACopyWhoseStateIsTakenBackGoesOnOrGivesWayAtNoCost(t *testing.T) {
-	playStragglers(t, func(l *leaseScript) {
-		first, other := l.straggle(func() {}), l.newClientAt(l.other)
-		require.NoError(t, l.save(l.worker, first, 1))
-		second := l.requireCopy(l.claimOrCopy(other), 10*time.Second)
-		earlier := wire.Save{Claim: first.Secret, Serial: 2, State: []byte("earlier"), TakesBack: true}
-		require.Empty(t, l.worker.must(l.task, wire.Request{Op: wire.OpSettle, Shard: first.Shard, Saves: []wire.Save{earlier}}).Unsaved)
-		l.worker.must(l.task, wire.Request{Op: wire.OpFail, Claim: &first})
-		require.True(t, l.isInForce(second))
-
-		read := other.do(l.task, wire.Request{Op: wire.OpGetState, Space: l.space, Claim: &second, Value: &wire.Value{Serial: 1}})
-		require.EqualValues(t, errcode.ClaimLost, read.Code)
-		note := l.worker.must(l.task, wire.Request{Op: wire.OpClaim, Pattern: anyJob}).Notes[0]
-		require.EqualValues(t, len(earlier.State), note.Saved.Size)
-		require.EqualValues(t, 1, note.Failures)
-	})
-}
-
 // The worker has lost one race, but its other job may be merely long, or have just ended.
 func TestNoFurtherCopyReplacesAHolderThatIsNotOvertaken(t *testing.T) {
 	playStragglers(t, func(l *leaseScript) {

@@ -40,8 +40,6 @@ func checkSaves(r *wire.Request, mayBeTentative bool) (*checkedSaves, error) {
 		}
 		if asked.IsTentative && mayBeTentative {
 			save.Refusal = command.SaveShadowed
-		} else if asked.TakesBack && mayBeTentative {
-			save.Refusal = command.SaveTakesBack
 		}
 		checked.saves = append(checked.saves, save)
 	}

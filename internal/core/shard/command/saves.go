@@ -24,7 +24,7 @@ type Save struct {
 	State []byte `msg:",zerocopy"`
 	Put   uint64
 	// Refusal is set by a leader that has no room for the state. From version 7, SaveShadowed here
-	// marks a tentative save, and holds only if that would overtake the job's first run. SaveTakesBack refuses nothing.
+	// marks a tentative save, and holds only if that would overtake the job's first run.
 	Refusal SaveRefusal
 }
 
@@ -46,8 +46,6 @@ const (
 	// These need version 7.
 	SaveOvertaken
 	SaveHasLowSerial
-	// SaveTakesBack only marks a save with wire.Save's TakesBack.
-	SaveTakesBack
 )
 
 // Err returns what a client is told.

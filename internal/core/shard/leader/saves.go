@@ -17,7 +17,7 @@ func (l *leader) getState(c *call, asked *command.GetState) {
 		return
 	}
 	switch saved := l.machine.SaveOf(claim); {
-	case l.machine.HasLostItsStart(claim) && asked.Number != 0 && (saved == nil || saved.Number != asked.Number):
+	case l.machine.IsOvertaken(claim) && asked.Number != 0 && (saved == nil || saved.Number != asked.Number):
 		c.Become(&command.GiveWay{Space: asked.Space, Claim: asked.Claim})
 		l.propose(c)
 	case saved.RefusalOf(claim.Lease().Tag) != nil:

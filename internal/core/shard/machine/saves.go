@@ -32,9 +32,8 @@ func (m *Machine) storeSave(space uint64, save *command.Save, outcome *command.O
 		return command.SaveClaimLost
 	}
 	holder := m.holderOf(claim)
-	takesBack := save.Refusal == command.SaveTakesBack
-	if takesBack || save.Refusal == command.SaveShadowed && m.Version() >= wire.Version7 && (!claim.IsCopy() || m.IsOvertaken(holder)) {
-		save = new(*save) // It stops no run.
+	if save.Refusal == command.SaveShadowed && m.Version() >= wire.Version7 && (!claim.IsCopy() || m.IsOvertaken(holder)) {
+		save = new(*save) // It is tentative, and stops no run.
 		save.Refusal = 0
 	}
 	note := holder.Note()
@@ -76,7 +75,7 @@ func (m *Machine) storeSave(space uint64, save *command.Save, outcome *command.O
 		}
 		next := withNewSave(&note)
 		m.saves.Replace(space, note.Saved, next.Saved, &state)
-		if m.beforeSave(claim, next, takesBack); next.Saved.HasAdvanced {
+		if m.beforeSave(claim, next); next.Saved.HasAdvanced {
 			next.Failures -= next.Preemptions
 			next.Losses, next.Interruptions, next.Preemptions = 0, 0, 0
 		}

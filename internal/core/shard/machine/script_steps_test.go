@@ -357,8 +357,6 @@ func (r *scriptRig) save(s *step) string {
 	save := command.Save{Claim: c.secret, Serial: cmp.Or(s.number("serial"), c.saves), State: []byte(s.args[1])}
 	if s.is("tentative") {
 		save.Refusal = command.SaveShadowed
-	} else if s.is("back") {
-		save.Refusal = command.SaveTakesBack
 	}
 	if s.is("large") {
 		state, outcome := r.putValue(command.StateSpace(c.space), c, s.args[1])

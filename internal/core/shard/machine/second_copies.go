@@ -17,8 +17,8 @@ import (
 //
 // A copy begins from the job's save. A save is stored if its run descends from the stored state, and otherwise ends that run's
 // claim at no cost, so none waits for the other run. A holder's save therefore ends its copy. A copy's save overtakes the holder,
-// which stays until its own next save, since it may be about to finish. A save that is taken back ends no run.
-// models/saves.pml checks all this. second_copies_v6.go has what differs before version 7.
+// which stays until its own next save, since it may be about to finish. models/saves.pml checks all this.
+// second_copies_v6.go has what differs before version 7.
 
 // claimCopy makes a second claim on a job, in place of the one that it may have.
 func (m *Machine) claimCopy(c *command.ClaimCopy, _ *command.Pick) command.Outcome {
@@ -268,14 +268,9 @@ func (m *Machine) endOvertaken(holder *Claim) {
 	m.handBackAhead(holder, m.noteWithCopies(holder), 0)
 }
 
-// HasLostItsStart reports whether the job's other run has replaced the state that a claim began from, and the claim has stored none since.
-func (m *Machine) HasLostItsStart(claim *Claim) bool {
-	return m.IsOvertaken(claim) || m.copies.Of(claim.Secret()).Ahead == claim.Secret() && !m.madeLastSave(claim)
-}
-
 // giveWay ends a run that can no longer begin, since the state that its claim names has been replaced.
 func (m *Machine) giveWay(c *command.GiveWay, _ *command.Decision) command.Outcome {
-	if claim := m.ClaimIn(c.Space, c.Claim); claim != nil && m.HasLostItsStart(claim) {
+	if claim := m.ClaimIn(c.Space, c.Claim); claim != nil && m.IsOvertaken(claim) {
 		m.handBackAhead(claim, claim.Note(), 0)
 	}
 	return command.ClaimLost()
@@ -303,14 +298,13 @@ func (m *Machine) noteGap(claim *Claim) {
 	m.noteInRecords(claim.Bag(), func(r *straggler.Record) { r.Saved(gap) })
 }
 
-// beforeSave notes which of a job's claims is about to store a save in this note. A holder's save ends its copy,
-// unless it takes back the state that this began from. If that state is torn, the copy fails too, and the next run has the earlier one.
-func (m *Machine) beforeSave(claim *Claim, note *wire.Note, takesBack bool) {
+// beforeSave notes which of a job's claims is about to store a save in this note. A holder's save ends its copy.
+func (m *Machine) beforeSave(claim *Claim, note *wire.Note) {
 	if !claim.run.lease.SecondCopies {
 		return
 	}
 	switch m.noteGap(claim); {
-	case claim.IsCopy() || takesBack:
+	case claim.IsCopy():
 	case m.Version() >= wire.Version7:
 		m.endCopyUncounted(claim)
 	default:
@@ -318,9 +312,7 @@ func (m *Machine) beforeSave(claim *Claim, note *wire.Note, takesBack bool) {
 	}
 	before := m.copies.Of(claim.Secret())
 	pair := before
-	if pair.HasFailed = false; takesBack && !claim.IsCopy() && pair.Copy != 0 {
-		pair.Ahead = pair.Copy
-	}
+	pair.HasFailed = false
 	if pair.HasSaved = claim.IsCopy(); pair.IsOutOfTries && note.Preemptions > 0 && note.Saved.HasAdvanced { // The save takes those tries back.
 		pair.IsOutOfTries, note.Error = false, ""
 	}

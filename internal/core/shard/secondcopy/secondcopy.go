@@ -34,8 +34,6 @@ type Pair struct {
 	// WasOvertaken is set if an earlier copy has done so.
 	HasSaved     bool `msg:"s,omitempty"`
 	WasOvertaken bool `msg:"o,omitempty"`
-	// Ahead is the secret of a run that began, as a copy, from a save which has been taken back.
-	Ahead uint64 `msg:"a,omitempty"`
 	// HasFailed is set if a copy has failed beside this holder since the last save.
 	HasFailed bool `msg:"x,omitempty"`
 	// KeptBefore is how many values the job's saves had kept when the holder last descended from them.

@@ -10,8 +10,8 @@ import (
 func (z *Pair) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.Copy == 0 {
 		zb0001Len--
@@ -25,45 +25,41 @@ func (z *Pair) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.Ahead == 0 {
+	if z.HasFailed == false {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.HasFailed == false {
+	if z.KeptBefore == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.KeptBefore == 0 {
+	if z.Yields == false {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Yields == false {
+	if z.IsProven == false {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.IsProven == false {
+	if z.Ended == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Ended == 0 {
+	if z.Copier == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Copier == 0 {
+	if z.EndedAt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.EndedAt == 0 {
+	if z.Replaced == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Replaced == 0 {
-		zb0001Len--
-		zb0001Mask |= 0x1000
-	}
 	if z.IsOutOfTries == false {
 		zb0001Len--
-		zb0001Mask |= 0x2000
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -89,51 +85,46 @@ func (z *Pair) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.WasOvertaken)
 		}
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
-			// string "a"
-			o = append(o, 0xa1, 0x61)
-			o = msgp.AppendUint64(o, z.Ahead)
-		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "x"
 			o = append(o, 0xa1, 0x78)
 			o = msgp.AppendBool(o, z.HasFailed)
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "k"
 			o = append(o, 0xa1, 0x6b)
 			o = msgp.AppendUint32(o, z.KeptBefore)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "y"
 			o = append(o, 0xa1, 0x79)
 			o = msgp.AppendBool(o, z.Yields)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "f"
 			o = append(o, 0xa1, 0x66)
 			o = msgp.AppendBool(o, z.IsProven)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "n"
 			o = append(o, 0xa1, 0x6e)
 			o = msgp.AppendUint32(o, z.Ended)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "w"
 			o = append(o, 0xa1, 0x77)
 			o = msgp.AppendUint64(o, z.Copier)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "z"
 			o = append(o, 0xa1, 0x7a)
 			o = msgp.AppendUint64(o, z.EndedAt)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "r"
 			o = append(o, 0xa1, 0x72)
 			o = msgp.AppendUint32(o, z.Replaced)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "p"
 			o = append(o, 0xa1, 0x70)
 			o = msgp.AppendBool(o, z.IsOutOfTries)
@@ -182,12 +173,6 @@ func (z *Pair) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.WasOvertaken, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "WasOvertaken")
-				return
-			}
-		case "a":
-			z.Ahead, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Ahead")
 				return
 			}
 		case "x":
@@ -258,6 +243,6 @@ func (z *Pair) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Pair) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2 + msgp.BoolSize + 2 + msgp.Uint32Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint32Size + 2 + msgp.BoolSize
+	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint32Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint32Size + 2 + msgp.BoolSize
 	return
 }

@@ -33,7 +33,7 @@ var secondCopyBugs = []Bug{
 	},
 	{
 		Name:  "late-holder-fails-for-a-replaced-state",
-		edits: []edit{{leaderDir + "saves.go", "case l.machine.HasLostItsStart(claim) &&", "case false &&"}},
+		edits: []edit{{leaderDir + "saves.go", "case l.machine.IsOvertaken(claim) &&", "case false &&"}},
 		test:  goTest{"./internal/verify/sim", "TestAHolderWhoseStateWasReplacedCostsNoTryAndDropsNoState", "has not given way"},
 	},
 	{
