@@ -41,7 +41,7 @@ func (w *web) guard(next http.Handler) http.Handler {
 			refuse(out, r, refusal)
 			return
 		}
-		ctx, stop := conn.watch(httpapi.WithKnownSpaces(r.Context(), conn.visitor.ArrivedAfter()))
+		ctx, stop := conn.watch(httpapi.WithKnownSpaces(r.Context(), conn.requestArrivedAfter()))
 		defer stop()
 		next.ServeHTTP(out, r.WithContext(ctx))
 	})

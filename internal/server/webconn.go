@@ -22,7 +22,7 @@ type webConn struct {
 	visitor *visitor
 	refusal *errcode.Error
 
-	reading atomic.Bool
+	reading, hasHadRequest atomic.Bool
 	// hasWriteDeadline is set while a handler's own deadline is in force.
 	hasWriteDeadline atomic.Bool
 }
@@ -49,6 +49,14 @@ func (c *webConn) SetWriteDeadline(deadline time.Time) error {
 func (c *webConn) Close() error {
 	defer c.visitor.leave()
 	return c.Conn.Close()
+}
+
+// requestArrivedAfter returns the port's mark from before a request, and is called once for each.
+func (c *webConn) requestArrivedAfter() uint64 {
+	if c.hasHadRequest.Swap(true) {
+		return c.visitor.ArrivedAfter()
+	}
+	return c.visitor.FirstArrivedAfter()
 }
 
 // watch returns a context that also ends when the caller hangs up after sending more than its

@@ -145,6 +145,14 @@ func (c *Conn) ArrivedAfter() uint64 {
 	return t.openedAfter
 }
 
+// FirstArrivedAfter is ArrivedAfter for a connection's first request. With TLS, that may have waited at its sender for the handshake.
+func (c *Conn) FirstArrivedAfter() uint64 {
+	if c.secure != nil {
+		return c.transport.openedAfter
+	}
+	return c.ArrivedAfter()
+}
+
 // ForgetArrivals ends Follow.
 func (c *Conn) ForgetArrivals() {
 	if q := c.transport.queue.Swap(nil); q != nil {

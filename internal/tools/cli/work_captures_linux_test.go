@@ -90,6 +90,7 @@ func busyFilterCounts(s *shell) {
 	for filter, isReady := range map[string]string{
 		`{ sleep 3600; sed s/a/b/; }`: `pgrep -s 0 -r S -f '^sleep 3600' > /dev/null`,
 		"sh " + logger:                `[ -s raw.log ]`,
+		`sed "s/a/$(seq -s '' 99)/"`:  `pgrep -s 0 -r S -x sed > /dev/null`,
 		"sh " + noter:                 `[ -s note ]`,
 	} {
 		compute := `echo result; until ` + isReady + `; do sleep 0.05; done; printf lacking > state; shardline save state; pkill -s 0 -f '^sleep 3600'`

@@ -3,6 +3,7 @@ package process
 import (
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -69,8 +70,8 @@ func awaitsInput(pid int) bool {
 // mostSavedBy returns how much more a process has written than the job's error output and its own open files can account for.
 // That is -1 if it has written no more, like a filter that keeps a log.
 func mostSavedBy(pid int, log *ErrorOutput) int64 {
-	unexplained, folder := writtenBy(pid), "/proc/"+strconv.Itoa(pid) // It is read first, since the others only grow.
-	descriptors, _ := os.ReadDir(folder + "/fdinfo")                  // The process may be gone.
+	unexplained, folder := writtenByThreadsOf(pid), "/proc/"+strconv.Itoa(pid) // It is read first, since the others only grow.
+	descriptors, _ := os.ReadDir(folder + "/fdinfo")                           // The process may be gone.
 	for _, descriptor := range descriptors {
 		if info := folder + "/fdinfo/" + descriptor.Name(); numberIn(info, "flags:")&unix.O_ACCMODE == unix.O_WRONLY {
 			unexplained -= max(numberIn(info, "pos:"), 0)
@@ -84,6 +85,15 @@ func mostSavedBy(pid int, log *ErrorOutput) int64 {
 
 // writtenBy returns how many bytes a process and the children that it has outlived have written, or -1 if that is hidden.
 func writtenBy(pid int) int64 { return numberIn("/proc/"+strconv.Itoa(pid)+"/io", "wchar:") }
+
+// writtenByThreadsOf leaves out those children, such as the $(...) in a filter's arguments.
+func writtenByThreadsOf(pid int) (written int64) {
+	counts, _ := filepath.Glob("/proc/" + strconv.Itoa(pid) + "/task/*/io") // The pattern is valid.
+	for _, path := range counts {
+		written += max(numberIn(path, "wchar:"), 0)
+	}
+	return written
+}
 
 // numberIn returns the number behind a label in a file of the kernel's, or -1. One that begins with 0 is octal.
 func numberIn(path, label string) int64 {
