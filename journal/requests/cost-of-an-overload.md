@@ -31,6 +31,17 @@ The peak of `plain` rose from 51,000–65,000 jobs a second to 62,000–72,000, 
 **The benchmark's one collector fell behind.** It takes 65,536 results in a round trip, and a million come each second. The run with 91% left 26,000 uncollected, and the others four to seven million.
 Their bag then widens, and each slot gets a record on more shards. With time-outs it flatters the share instead, since part of each job stays undone. The benchmark now has four collectors, and reports `uncollected_results`.
 
+These three runs have the four collectors, which left at most 420,000 results. The host was contended in the first two. Release 0.6 was not run with this load.
+
+| The machine's wait for its host, s | `plain`, % of the peak | A light user's p99, ms | `timeouts` | A light user's p99 |
+|--:|--:|--:|--:|--:|
+| 140 | 68 | 171 | 37 | 397 |
+| 119 | 72 | 130 | 33 | 434 |
+| 7 | 94 | 138 | 84 | 227 |
+
+**So 90% in every run is missed in both forms.** With time-outs, the shares over 100% above owe part of that to the uncollected results. On the contended host the load offered only 90,000 to 100,000 jobs a second,
+and the nodes used 1.6 to 1.7 of their two cores, so the load's process was probably the limit again. The four collectors' own effect is not known, since the host differed too.
+
 ## Wrong guesses
 
 - **I took the burst for the whole cause.** The first row shows that it was not. With time-outs the nodes were idle for up to a quarter of the time, because the load's process was full.

@@ -31,8 +31,10 @@ These are alternated runs of 5 s on 32 cores, with the nodes on 12. All were ver
 | Release 0.6 | 201; 199; 210 | 50; 52; 46 |
 | These changes to the nodes, with the old compiler profile | 206; 222; 232 | 52; 45; 43 |
 | With a new profile of this benchmark alone | 228; 226; 228 | 41; 45; 44 |
+| On a contended host: release 0.6 | 133; 101; 171 | 76; 115; 65 |
+| In turn with that: all changes, with the old profile | 157; 142; 193 | 65; 74; 47 |
 
-**The target is missed by 9%.** The load's process took 9 to 10 cores. In the runs on two cores, it and the nodes each spent half of their time in the kernel.
+**The target is missed by 9%,** and a contended host still takes the rate under 200,000. The load's process took 9 to 10 cores. In the runs on two cores, it and the nodes each spent half of their time in the kernel.
 
 ## Not built
 
