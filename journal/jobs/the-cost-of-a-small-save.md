@@ -32,6 +32,10 @@ These are µs a save over three replicas, from `perf`, less the same part of the
 
 The sockets' row was small before only because that cluster was short of cores and of disk. It made a third of the syncs, and had four elections.
 
+All four columns subtract one run without saves, which took 0.85 cores. A later build took 1.80 cores with saves, like the third column's 1.83, but only 0.66 without. **That pair gives 69 µs** and 6.4 KB. So the bytes are certain, and the time needs a quiet machine.
+
+A save that is waited for was timed from Go, Python and a script, with 100 bytes, 1 KB, 16 KB and 20 KB. In three runs before and after, the medians' ranges overlapped in all twelve cases, but the noise was about 40%.
+
 ## Freed states
 
 States were already written once, into tables of their own. But each checkpoint also wrote a deletion for every state that had been replaced. A few jobs always end early, so those deletions lay over all of a shard's live tables. Pebble weighs a table by what it deletes, and so merged them at once, copying states that had seconds left. Estimating that weight alone took 6.5% of the servers' time.
