@@ -46,7 +46,7 @@ That needs an operator, who starts one node for every three or four cores, and g
 
 ## One node that uses more cores
 
-A third of the loop's work has since moved to other cores, with no flag: see [unpacking ahead](unpacking-ahead.md), which also says why shards are not applied in parallel.
+A third of the loop's work has since moved to other cores, with no flag: see [unpacking ahead](unpacking-ahead.md), which also says why shards were not applied in parallel then. [Followers now are.](followers-off-the-loop.md)
 
 `bench campaign --form work --keyed --jobs 1000000 --workers 64 --duration 7s`, 64 shards, a quiet EPYC of family 25, and the load on the other CPUs.
 
