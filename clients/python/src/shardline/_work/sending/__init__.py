@@ -21,6 +21,7 @@ the constants get the program's values, and the others are compared with the pro
 | `caches` | both | Reads the entries of cached functions. |
 | `settings` | both | Carries the known settings of libraries. |
 | `log_hooks` | both | Keeps a log filter and a job's variables one object. |
+| `log_setup` | a child | Keeps what `setup` has done to the log when new settings come. |
 | `importer` | a child | Makes the program's modules, which start empty. |
 | `reruns` | both | Says which of them may run again for a library, and checks the result. |
 | `receiver` | a child | Opens parcels, and compares the variables of libraries. |

@@ -12,7 +12,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 from hashlib import blake2b, sha256
 from types import CodeType, FunctionType, MappingProxyType, MethodType, ModuleType
-from typing import Any
+from typing import Any, NoReturn
 
 from . import objects, sets
 from .bytecode import uses_of
@@ -226,6 +226,29 @@ class Digester:
         if issubclass(kind, (set, frozenset)):
             reduced = kind, set(value), reduced[2:]
         return self._all([*reduced[:3], *(each and list(each) for each in reduced[3:5])])
+
+
+class LocalDigester(Digester):
+    """Spares the sorting of sets, so its digests can only be compared within one process."""
+
+    def _parts(self, value: Any, kind: type) -> object:
+        return self._all(value) if kind in (set, frozenset) else super()._parts(value, kind)
+
+
+class QuickDigester(LocalDigester):
+    """Pickles a table of plain values in one go, and so does not list what is inside it."""
+
+    def _parts(self, value: Any, kind: type) -> object:
+        if kind in (dict, list, set) and len(value) > 1:
+            with suppress(pickle.PicklingError, RecursionError):
+                _PlainPickler(file := io.BytesIO(), pickle.HIGHEST_PROTOCOL).dump(value)
+                return sha256(file.getbuffer()).digest()
+        return super()._parts(value, kind)
+
+
+class _PlainPickler(pickle.Pickler):
+    def reducer_override(self, value: object) -> NoReturn:
+        raise pickle.PicklingError
 
 
 def _is_programs_function(value: Any) -> bool:

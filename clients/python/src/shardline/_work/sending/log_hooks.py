@@ -14,7 +14,7 @@ from types import FunctionType
 from typing import Any, NamedTuple
 
 from . import settings
-from .digests import Digester
+from .digests import LocalDigester
 from .objects import Unsendable
 from .reach import cannot_change
 
@@ -56,19 +56,22 @@ def by_parts(known: dict[str, Any]) -> dict[int, list[tuple[Hook, object]]]:
 def _parts(hook: object) -> list[object]:
     """One that cannot be copied has none, and refuses a job that logs through it."""
     with suppress(Unsendable, RecursionError):
-        (digester := Digester()).of(hook)
+        (digester := LocalDigester()).of(hook)
         parts = [] if digester.unreadable else [each for each, _ in digester.parts().values()]
         cells = [e for each in parts if type(each) is FunctionType for e in each.__closure__ or ()]
         return [each for each in (*parts, *cells) if not cannot_change(each)]
     return []
 
 
+def kind_of(hook: object) -> str:
+    return getattr(hook, "__qualname__", type(hook).__qualname__)
+
+
 def put(value: Any, name: str | None, number: int | None, position: int | None) -> None:
     """A hook of another kind stays, since `setup` has put it there."""
 
     def chosen(old: object) -> Any:
-        names = {getattr(each, "__qualname__", type(each).__qualname__) for each in (old, value)}
-        return value if len(names) == 1 else old
+        return value if kind_of(old) == kind_of(value) else old
 
     logging = import_module("logging")
     if name is None:

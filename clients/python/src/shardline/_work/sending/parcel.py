@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 
 from ..._transport.lifecycle import Client
 from ...errors import Invalid
-from . import objects, program, receiver, reruns, settings
+from . import log_hooks, objects, program, receiver, reruns, settings
 from .digests import (
     Digester,
     place_of,
@@ -109,6 +109,16 @@ class Parcel:
     def depth(self) -> int:
         return self.after.depth + 1 if self.after else 0
 
+    def hooks_held(self, known: dict[str, object]) -> list[object]:
+        """Return the log hooks of these settings of which this parcel has a part."""
+        borrowed = set(map(id, self.pickler.borrowed))
+        return [
+            hook.value
+            for key, hooks in log_hooks.by_parts(known).items()
+            if key in borrowed or (key in self.held and self.held[key][0] == self.depth)
+            for hook, _ in hooks
+        ]
+
     def is_current(self) -> bool:
         """Return True if a new parcel would surely be the same. This takes little time."""
         facts = self.reach.facts
@@ -139,9 +149,12 @@ def of_settings(known: dict[str, object], options: Options) -> Parcel:
 class Fingerprint:
     """Tells later whether the program has changed what a parcel holds or reaches."""
 
-    def __init__(self, parcel: Parcel, part: object = None) -> None:
-        """part is all that matters of the parcel's value, if it is given."""
-        digester, self._value = Digester(), parcel.value if part is None else part
+    def __init__(
+        self, parcel: Parcel, value: object = None, kind: type[Digester] = Digester
+    ) -> None:
+        """value is what matters in place of the parcel's value, if it is given."""
+        self._kind = kind
+        digester, self._value = kind(), parcel.value if value is None else value
         self._digest = digester.of(self._value)
         self._objects, self._variables = digester.parts(), {}
         for place in parcel.reach.places - parcel.reach.left_out.keys():
@@ -149,7 +162,7 @@ class Fingerprint:
             self._objects |= digester.parts()
 
     def has_changed(self) -> bool:
-        return Digester().of(self._value) != self._digest or self._any_differs(self._variables)
+        return self._kind().of(self._value) != self._digest or self._any_differs(self._variables)
 
     def has_changed_for(self, later: Parcel) -> bool:
         """Look only at what a later parcel has from this one."""
@@ -161,7 +174,7 @@ class Fingerprint:
         return self._any_differs(self._variables.keys() & alone.reach.places)
 
     def _any_differs(self, places: Iterable[Place]) -> bool:
-        return any(Digester().of(value_at(each), each) != self._variables[each] for each in places)
+        return any(self._kind().of(value_at(e), e) != self._variables[e] for e in places)
 
 
 @lru_cache(1024)

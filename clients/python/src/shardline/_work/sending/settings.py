@@ -55,6 +55,8 @@ _pandas_options: dict[str, Any] = {}
 _filters: tuple[list[Any], list[Any]] = [], []
 # In a child, the handlers that each logger has got from the program.
 given_handlers: dict[str, list[Any]] = {}
+# Where the program's own handler writes, for each of those.
+_targets: dict[object, int | str] = {}
 
 
 def of_libraries() -> dict[str, object]:
@@ -265,11 +267,14 @@ def _set_logging(logging: Any, value: Any) -> None:
         logger = logging.getLogger(name)
         logger.propagate, logger.disabled, logger.filters = propagates, is_disabled, filters[:]
         logger.setLevel(level)
-        for each in given_handlers.pop(name, ()):
-            logger.removeHandler(each)
+        old = given_handlers.pop(name, [])
+        others = [each for each in logger.handlers if each not in old]
+        wanted = handlers if old or not others else []
+        given_handlers[name] = [_handler(logging, old, *each) for each in wanted]
+        logger.handlers = given_handlers[name] + others
+        for each in old:
+            del _targets[each]
             each.close()
-        given_handlers[name] = [] if logger.handlers else [_handler(logging, *e) for e in handlers]
-        logger.handlers += given_handlers[name]
 
 
 def with_log_hooks(known: dict[str, Any], replace: Callable[[object], object]) -> dict[str, Any]:
@@ -289,15 +294,18 @@ def refuse_record(refusal: str, *_: object, **__: object) -> None:
     refusals.refuse(refusal)
 
 
-def _handler(logging: Any, to: int | str, *facts: Any) -> object:
-    if isinstance(to, int):
+def _handler(logging: Any, old: list[Any], to: int | str, *facts: Any) -> object:
+    """Take a handler out of old if one writes there, since `setup` may have it too."""
+    if handler := next((each for each in old if _targets[each] == to), None):
+        old.remove(handler)
+    elif isinstance(to, int):
         handler = logging.StreamHandler(sys.stdout if to == 1 else sys.stderr)
     elif os.access(to if os.path.exists(to) else os.path.dirname(to), os.W_OK):
         handler = logging.FileHandler(to, delay=True)
     else:  # The file is on another machine.
         handler = logging.StreamHandler()
     handler.level, handler.formatter, filters = facts
-    handler.filters = filters[:]
+    handler.filters, _targets[handler] = filters[:], to
     return handler
 
 

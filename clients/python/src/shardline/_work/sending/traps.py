@@ -59,7 +59,7 @@ for _name in _OPERATORS:
 
 # The names that the program's namespaces had when traps were last laid.
 _listed: dict[str, list[str]] = {}
-# The variables that `setup` has assigned or deleted, which no parcel overwrites.
+# The variables that `setup` has assigned, deleted or may have filled, which no parcel overwrites.
 of_setup: set[Place] = set()
 
 
