@@ -22,6 +22,7 @@ The operations, and the path that a request takes.
 | [batches-between-spaces](requests/batches-between-spaces.md) | Current | Announcements keep a moving batch from being missed in its new space. |
 | [best-n](requests/best-n.md) | [Partly replaced](requests/one-policy.md) | Bags that keep only their best N tuples. |
 | [budgets-of-round-trips](requests/budgets-of-round-trips.md) | Current | Every operation has a tested bound on its round trips. |
+| [cost-of-an-overload](requests/cost-of-an-overload.md) | Record | The work that only an overload causes. |
 | [front-door](requests/front-door.md) | Current | How clients' bytes reach a node's loop. |
 | [gateway](requests/gateway.md) | Current | One request for a job, merged finishes, and copies of parameters. |
 | [go-client](requests/go-client.md) | Current | Who reads the Go client's socket, and when it leaves a node. |
@@ -72,6 +73,7 @@ What the servers do for claims, saves, groups and a campaign's end.
 | [stages](jobs/stages.md) | Current | Judging several stages at one instant. |
 | [storing-saves-once](jobs/storing-saves-once.md) | Current | Saves as bulk records that are seldom copied. |
 | [tags](jobs/tags.md) | Current | Tags for versions of a worker's code. |
+| [the-cost-of-a-small-save](jobs/the-cost-of-a-small-save.md) | Current | What a small save costs the servers. It has [a patch](jobs/the-cost-of-a-small-save-larger-checkpoints.patch). |
 | [walking-the-claims](jobs/walking-the-claims.md) | Current | Going through a million claims in short steps. |
 | [where-saves-live](jobs/where-saves-live.md) | [Partly replaced](jobs/storing-saves-once.md) | How a shard keeps a saved state. |
 
@@ -102,6 +104,7 @@ The worker loop, and the programs that it runs.
 | [sound-processes](workers/sound-processes.md) | Current | A failure counts only in a process that has not just failed. |
 | [stopping-lost-runs](workers/stopping-lost-runs.md) | Current | Stopping a run that has lost its claim. |
 | [verdicts](workers/verdicts.md) | Replaced | Deriving a worker's exit code from the evidence against its machine. Any parked job is now an error. |
+| [doubts-about-workers](workers/doubts-about-workers.md) | Current | One walk of the claims whose workers are alive. |
 | [whose-fault](workers/whose-fault.md) | Current | One verdict on a failed run, in which the cluster's trouble costs no try. |
 | [worker-loop](workers/worker-loop.md) | [Partly replaced](requests/ints-and-floats.md) | Whether a failure is the job's or the machine's. |
 | [working-ahead](workers/working-ahead.md) | Current | Claiming jobs before they are needed. |
@@ -122,6 +125,7 @@ The Python library, and how its functions reach other processes.
 | [python-new-interpreters](python/python-new-interpreters.md) | [Partly replaced](python/nothing-runs-twice.md) | `space.work` on the Go loop, with new interpreters as children. |
 | [python-rate](python/python-rate.md) | Record | How many jobs one worker does in a second. |
 | [python-work](python/python-work.md) | [Replaced](python/python-new-interpreters.md) | Python's own worker loop, up to release 0.3. |
+| [copied-sets](python/copied-sets.md) | Current | Why a copied set is a subclass. |
 | [traps](python/traps.md) | Current | A variable that is not copied refuses when it is used. It has [a patch](python/traps-without-guesses.patch). |
 
 ## Files
@@ -241,6 +245,7 @@ Where the time went, what was tried against it, and the figures of each release.
 | [baseline](speed/baseline.md) | Record | The first figures of the whole main job. |
 | [batches](speed/batches.md) | Current | What limited the library's loop. |
 | [beat](speed/beat.md) | [Replaced](speed/rounds.md) | Fewer wake-ups on a busy node. |
+| [boots-and-restarts](speed/boots-and-restarts.md) | Current | What a fleet's boot and a restart of busy servers cost. |
 | [campaign-speed](speed/campaign-speed.md) | Record | The first round of speeding up the campaign. |
 | [checking-benchmarks](speed/checking-benchmarks.md) | Current | Benchmarks check every job's result. |
 | [cost-of-a-job](speed/cost-of-a-job.md) | Record | The servers' processor time for a job, with nine small gains. |
@@ -248,9 +253,12 @@ Where the time went, what was tried against it, and the figures of each release.
 | [cost-of-the-fixes](speed/cost-of-the-fixes.md) | Record | What the fixes of 0.3 cost. |
 | [deep](speed/deep.md) | Record | Very large bags through real nodes. |
 | [earlier-figures](speed/earlier-figures.md) | Record | The manual's figures for earlier releases. |
+| [falling-behind](speed/falling-behind.md) | Record | Where the time goes when the servers fall behind, and the targets of 0.7. |
 | [figures-of-0.4](speed/figures-of-0.4.md) | Record | Every run of the last measurements of 0.4. |
 | [fleet-benchmark](speed/fleet-benchmark.md) | [Partly replaced](speed/whole-bill.md) | Measuring a fleet's lost time. |
+| [followers-off-the-loop](speed/followers-off-the-loop.md) | Current | Applying followers' entries on another core. |
 | [front-half](speed/front-half.md) | Record | Sockets, hand-offs and the gateway, and why separate runs misled. |
+| [fuller-requests](speed/fuller-requests.md) | Current | A busy cluster gets fewer and fuller requests. |
 | [huge-pages](speed/huge-pages.md) | Rejected | Huge pages for a node's heap. It has [a patch](speed/huge-pages.patch). |
 | [interfaces](speed/interfaces.md) | Record | The same work through Go, Python, HTTP and the command line. |
 | [large-servers](speed/large-servers.md) | Record | Using a server with many cores. |
@@ -259,6 +267,7 @@ Where the time went, what was tried against it, and the figures of each release.
 | [million-rehearsal](speed/million-rehearsal.md) | Record | A million slots on real machines. |
 | [not-adopted](speed/not-adopted.md) | Rejected | A finish in one round, a voter that is marked away, and other ways to a faster node. Its models are in [models](models). |
 | [one-job-at-a-time](speed/one-job-at-a-time.md) | Record | Workers that wait for each finish, in wide bags. It has [a patch](speed/one-job-at-a-time-idle-goroutines.patch). |
+| [plain-operations](speed/plain-operations.md) | Record | The cost of a plain write and take. |
 | [real-machines](speed/real-machines.md) | Record | Runs on separate machines. |
 | [rehearsal](speed/rehearsal.md) | Record | Three rehearsals of a full campaign with faults. |
 | [rounds](speed/rounds.md) | Current | Work that is in no hurry runs in rounds of the clock. It has [a patch](speed/rounds-monitor.patch). |
@@ -270,6 +279,7 @@ Where the time went, what was tried against it, and the figures of each release.
 | [two-ends](speed/two-ends.md) | Current | The time that a fleet loses at its start and its end. It has [a patch](speed/two-ends-early-parts.patch). |
 | [unpacking-ahead](speed/unpacking-ahead.md) | Current | Unpacking a large entry while it waits for its commit. |
 | [wake-ups](speed/wake-ups.md) | Current | Where a lone request's time went. |
+| [waves-of-saves](speed/waves-of-saves.md) | Current | Large states take turns. It has [a patch](speed/waves-of-saves-windows.patch). |
 | [where-the-time-goes](speed/where-the-time-goes.md) | Record | The parts of a million slots' lost time. |
 | [whole-bill](speed/whole-bill.md) | Current | Measuring a campaign from first boot to last result. |
 

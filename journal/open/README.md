@@ -119,14 +119,14 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3148 | Other | [Fixed](../bugs/3148-recovery-leaves-claims-refused.md) in 0.7 |
 | 3149 | Other | [Partly fixed](../bugs/3149-lost-last-page-loses-its-scan.md): since 3381, only for the latest 16 finished scans of a bag |
 | 3152 | Loss | [Fixed](../bugs/3152-late-plain-request.md) in 0.7 for a try that waits at a node. One that a proxy holds [has no fix](../requests/late-requests.md#what-is-left). |
-| 3160 | Loss | Open, with a case in `bugs/reported/limits` |
-| 3161 | Hang | Open, with a case in `bugs/reported/limits` |
+| 3160 | Loss | [Fixed](../bugs/3160-large-wave-stores-no-state.md) in 0.7: a wave stores what the servers can take in its time |
+| 3161 | Hang | [Fixed](../bugs/3161-wave-passes-memory.md) in 0.7 |
 | 3162 | Hang | [Fixed](../bugs/3162-removing-saved-jobs-freezes.md) in 0.7 |
 | 3163 | Hang | [Fixed](../bugs/3163-cancel-of-small-saves-stalls.md) in 0.7 |
 | 3164 | Hang | Open, with a case in `bugs/reported/limits` |
-| 3165 | Other | Open, with a case in `bugs/reported/limits` |
-| 3166 | Other | Open, with a case in `bugs/reported/limits` |
-| 3167 | Other | Open, with a case in `bugs/reported/limits` |
+| 3165 | Other | [Fixed](../bugs/3165-a-read-for-each-job.md) in 0.7 |
+| 3166 | Other | [Partly fixed](../bugs/3166-unused-settings-load-the-cluster.md): unused quotas still keep nodes busy |
+| 3167 | Other | [Fixed](../bugs/3167-many-spaces-lose-their-metrics.md) in 0.7, but a node whose loop is over 2 s behind still leaves its spaces out |
 | 3180 | Wrong answer | [Fixed](../bugs/3180-rate-billed-as-the-end.md) in 0.7 |
 | 3181 | Wrong answer | [Fixed](../bugs/3181-later-looks-healthy.md) in 0.7 |
 | 3182 | Wrong answer | [Fixed](../bugs/3182-outage-lengthens-jobs.md) in 0.7 |
@@ -211,8 +211,12 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3461 | Other | [Fixed](../bugs/3461-follow-gives-up-on-an-empty-partition.md) in 0.7 |
 | 3462 | Other | Open, with a case in `bugs/reported/left`; the loop judges a run only once its handler has returned |
 | 3480 | Loss | [Fixed](../bugs/3480-last-look-misses-printed-results.md) in 0.7 |
+| 3499 | Loss | [Fixed](../bugs/3499-spill-changes-a-record-under-a-checkpoint.md) in 0.7; it was shown only as a data race |
 | 3520 | Loss | [Fixed](../bugs/3520-substitution-hides-a-filter.md) in 0.7 |
 | 3521 | Loss | [Fixed](../bugs/3521-handshake-hides-a-late-request.md) in 0.7 |
+| 3522 | Other | [Partly fixed](../bugs/3522-a-log-filter-slows-every-submit.md), and worse than 0.6 |
+| 3523 | Other | [Fixed](../bugs/3523-a-counting-filter-resends-the-function.md) in 0.7 |
+| 3524 | Other | [Partly fixed](../bugs/3524-new-settings-undo-what-setup-did-to-the-log.md): a change inside a formatter is still lost |
 | 3525 | Other | [Open](../bugs/3525-appended-log-hides-a-saver.md), and worse than 0.6 |
 | 3526, 3527 | Other | [Fixed](../bugs/3526-copy-brings-a-torn-state-back.md) in 0.7, by undoing the fix of 3449 |
 | 3528 | Other | [Open](../bugs/3528-busy-port-refuses-a-first-write.md), and worse than 0.6 |
