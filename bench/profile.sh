@@ -34,4 +34,5 @@ for workload in "${workloads[@]}"; do
   profile 3 4 "${arguments[0]}" --workers 6000 "${arguments[@]:1}"
 done
 profile 8 20 fleet --slots 60000 --job-length 2s --boot 2s --stock 3000000
+profile 4 8 fleet --slots 20000 --job-length 60s --boot 2s --save-every 1s
 go tool pprof -proto -symbolize=none "$work"/profile.* >cmd/shardline/default.pgo
