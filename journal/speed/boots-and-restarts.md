@@ -44,6 +44,12 @@ These alternated on 32 quiet cores, and passed their audits. Both builds lacked 
 
 The flags were `--tls=false --job-length 11s --longest-job 20s --warm-up 20s --duration 44s`. That is milder than the bug's case, whose restarts come later and have more to replay.
 
+| A million slots boot on four cores, % lost | 8aa5356f | efe77dcb, with all the work on overloads |
+|---|---|---|
+| `--job-length 12.7s --longest-job 20s --duration 32s --server-cpus 0-3` | Not ended after 95 s; 31.5; 30.7 | 2.5; 6.7; 6.3 |
+
+**The target of 5% is missed in two runs of three.** The fleet no longer stays behind: it idles 0.1% or less from second 16, where it idled 29 to 39% to the end. What is left is lost from second 4 to 12, when the handshakes and the first jobs need the same cores. That stretch was profiled only on one core.
+
 A boot of 280,000 slots on one core, with 16 shards and `--job-length 12.7s --longest-job 20s --duration 32s`, lost 21.7% at 522e53ee and 3.1% with these changes and [the worker loop's](fuller-requests.md). With 220,000 slots and without the worker loop's, it went from 5.3% to 3.5%. Each is one run on a busy machine.
 
 Three million slots on six real servers then took 210 s with no worker ended, in one run that also had the first changes to the worker loop and the gateway, and a quieter host.
