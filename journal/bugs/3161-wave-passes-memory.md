@@ -6,8 +6,6 @@
 
 **Cause.** Nothing bounded the states under way, or what a leader had yet to propose. A gateway's backlog left pieces out, so it read on. Each restart of a stream sent all its pieces again, and the leader kept the earlier copies too.
 
-**Fix.** States [wait for their turns](../speed/waves-of-saves.md) without their bytes, and pieces count as backlog. A node's logs take only so many pieces, and the others wait where a restart drops them. Applied pieces stay in the log, and not in memory.
+**Fix.** States [wait for their turns](../speed/waves-of-saves.md) without their bytes, and pieces count as backlog. A node's logs take only so many pieces, and the others wait where a restart drops them.
 
-**Tests.** `gateway.TestPiecesOnTheirWayCountAsBacklog`, `gateway.TestAFirstPieceThatComesBeforeItsTurnWaitsAndReachesNoShard`, `leader.TestPiecesWaitOutsideTheLogWhereOtherCommandsPassThem` and `store.TestPiecesInTheLogTakeNoMemoryAndOutliveFailedReads`.
-
-**Cost.** A restart just after a wave reads more log.
+**Tests.** `gateway.TestPiecesOnTheirWayCountAsBacklog`, `gateway.TestAFirstPieceThatComesBeforeItsTurnWaitsAndReachesNoShard` and `leader.TestPiecesWaitOutsideTheLogWhereOtherCommandsPassThem`.

@@ -6,7 +6,7 @@ On six servers, 6,000 states of 2 MB were offered within one notice. The logs to
 
 ## The limit
 
-Three replicas put 6 GB on each disk, which is 15 s at 400 MB/s. Release 0.6 wrote every byte twice meanwhile, so it could not have met a grace of 20 s. A state also crosses the network 3.8 times: to its gateway, mostly on to a leader, and to two followers. That is 7.7 GB into each server.
+Three replicas put 6 GB on each disk, which is 15 s at 400 MB/s. A node writes every byte twice meanwhile, so such a disk cannot meet a grace of 20 s. A state also crosses the network 3.8 times: to its gateway, mostly on to a leader, and to two followers. That is 7.7 GB into each server.
 
 ## Where states wait
 
@@ -34,12 +34,21 @@ The home still had every first piece, so its three replicas logged 165 to 183 MB
 |---|---|
 | Pieces in files of their own, or references to the log in the store | Not built. Snapshots, backups, the scrubber and repairs would all have to follow them, and a damaged log would cost stored data. |
 | Pieces written to the store ahead of their checkpoint | Not built. A crash leaves records that no state knows of. |
-| **Pieces stay in the log, and the checkpoint waits** | Chosen. No format changes. The second write still happens, but after the wave. |
+| Pieces stay in the log, and the checkpoint waits | Built and undone ([patch](waves-of-saves-writing-once.patch)). No format changes, and the second write comes after the wave. But it could wedge a node. |
+| **Pieces are written twice as they come, as in 0.6** | Chosen. |
 | Starting the disk on each 2 MiB of a batch with `sync_file_range` | Dropped. A script gained about 30% in noisy runs, but off ext4 Pebble makes that call a full sync. |
 
-One checkpoint of 6 GB would keep everything else in memory for 15 s, and stop all applying once that is full. So it goes in slices of shards. Any checkpoint that other work calls for still writes the pieces, and a backup takes them in one.
+One checkpoint of 6 GB would keep everything else in memory for 15 s, so the patch takes it in slices of shards. It lets pieces wait for up to a fifth of the free disk, or 8 GiB.
 
-The log is now the only local copy of a piece for up to a minute. If it is damaged meanwhile, the node stops and is repaired, where a checkpoint would have saved the piece from memory.
+I took measuring that room for having it. Another program, or another node on the same disk, can take it. No segment of the log goes before the last slice is done, so the slices then use up the reserve and free nothing ([3540](../bugs/3540-deferred-pieces-wedge-a-node.md)). There were three ways out:
+
+| Way out | Verdict |
+|---|---|
+| Hold the room in files, as the ballast does | Not built. It must grow with the wave and be handed over to each slice, on file systems that may not allocate ahead. That is much new code for a gain that nobody has measured. |
+| Let only as much wait as the reserve covers | Not built. That is at most 1 GiB of a wave's 6, and nodes that share a disk share one reserve. |
+| **Undo it** | Chosen. On six servers the network was the limit, and the wave stored no more with it than without. |
+
+The patch is worth another try where the disks are slower than the network, once it holds its room.
 
 ## What gateways count
 
@@ -67,7 +76,7 @@ Each is one run. The six servers were different machines each time, and the host
 |---|--:|--:|--:|--:|
 | Before | 1,081 resumed | 135 | 32 s, from when it was due | 3.3 GB |
 | With turns, scattered pieces and the leaders' bound | 3,956 | 3 | 99 ms | |
-| And with the checkpoint put off | 3,828 | | 166 ms | 1.3 GB |
+| And with the checkpoint put off, which is now undone | 3,828 | | 166 ms | 1.3 GB |
 
 In the last run the disks were not the limit, so it does not show what writing once gains. Each took 130 to 190 MB/s for its log, and nothing else until the wave was over.
 
@@ -80,7 +89,7 @@ In the last run the disks were not the limit, so it does not show what writing o
 
 ## What stands in the way
 
-On those six servers it was the network. Bare TCP among them brought each 245 to 440 MB/s, so the slowest needs 31 s for its 7.7 GB, and even scattering makes it everybody's pace. From the tenth second, the resumed jobs' fetches took a third of that. They now yield to a backlog of saves.
+On those six servers it was the network. Bare TCP among them brought each 245 to 440 MB/s, so the slowest needs 31 s for its 7.7 GB, and even scattering makes it everybody's pace. From the tenth second, the resumed jobs' fetches took a third of that. They now yield to a backlog of saves, while one of those has a deadline. At first they yielded to any backlog, which steady savers never end ([3541](../bugs/3541-resumes-yield-to-steady-saves.md)).
 
 A gateway could also send a state's pieces only to shards that it leads, for three crossings in place of 3.8. The mapping would then have to be stored with each value.
 

@@ -3,6 +3,7 @@ package progress
 import (
 	"time"
 
+	"github.com/shardline/shardline/internal/client/values"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 )
 
@@ -15,6 +16,15 @@ import (
 const observedShare, estimateMargin = 4, 4
 
 var errTooLate = errcode.New(errcode.Unavailable, "so many states are waiting that this one cannot be stored before the worker leaves")
+
+// turnOf says how a large draft waits at its node.
+func (r *Run) turnOf(d *draft) values.Turn {
+	return values.Turn{
+		Size:        d.size,
+		Wait:        func(expected time.Duration) error { return r.waitInQueue(d, expected) },
+		HasDeadline: func() bool { return r.start.Deadline != nil && !r.start.Deadline(r.start.At.Add(d.after)).IsZero() },
+	}
+}
 
 // waitInQueue hears how long a draft will take to be stored, and says whether it should go on waiting.
 func (r *Run) waitInQueue(d *draft, expected time.Duration) error {

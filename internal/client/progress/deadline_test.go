@@ -33,6 +33,16 @@ func TestAJobGoesBackAsSoonAsItsStateCannotMakeItsDeadline(t *testing.T) {
 	}
 }
 
+func TestAStateTellsItsNodeOfADeadlineOnceItHasOne(t *testing.T) {
+	var deadline time.Time
+	r := &Run{start: Start{Deadline: func(time.Time) time.Time { return deadline }}}
+	turn := r.turnOf(&draft{})
+	require.False(t, turn.HasDeadline())
+	deadline = time.Now()
+	require.True(t, turn.HasDeadline())
+	require.False(t, new(Run).turnOf(&draft{}).HasDeadline())
+}
+
 func TestClosingWaitsForAStateWhoseQueueMoves(t *testing.T) {
 	inBubble(t, func(t *testing.T, c *fakeCluster) {
 		c.queue = 10 * closeWait

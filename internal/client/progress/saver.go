@@ -230,7 +230,7 @@ func (s *Saver) sendLarge(r *Run) {
 	var err error
 	release := func() { room.free.Release(size) }
 	if began := time.Now(); d != nil && !d.isSmall() {
-		turn := values.Turn{Size: d.size, Wait: func(expected time.Duration) error { return r.waitInQueue(d, expected) }}
+		turn := r.turnOf(d)
 		if d.value, err = s.cluster.Put(r.life, r.claim, &moving{d.reader(), r}, turn); err == nil {
 			release = func() { room.release(size, time.Since(began)/time.Duration(max(d.size/size, 1))) }
 		}

@@ -49,6 +49,8 @@ type Turn struct {
 	// Wait, unless it is nil, hears about once a second how long the state will take to be stored, which is 0 if
 	// no state is getting through. If it returns an error, the put ends with that, and has sent nothing.
 	Wait func(expected time.Duration) error
+	// HasDeadline, unless it is nil, reports whether the state is lost unless it is stored soon. The node's fetches then yield to it.
+	HasDeadline func() bool
 }
 
 // awaitTurn follows the reading of the first piece.
@@ -57,7 +59,10 @@ func (p *put) awaitTurn(ctx context.Context) error {
 		p.turn.Size = int64(p.value.Size)
 	}
 	for p.Session.ClusterVersion() >= wire.Version7 {
-		reply, err := p.call(ctx, wire.Request{Op: wire.OpAskTurn, Space: p.space, ForClaim: p.claim, Value: &wire.Value{Size: uint64(p.turn.Size)}})
+		reply, err := p.call(ctx, wire.Request{
+			Op: wire.OpAskTurn, Space: p.space, ForClaim: p.claim, Value: &wire.Value{Size: uint64(p.turn.Size)},
+			HasDeadline: p.turn.HasDeadline != nil && p.turn.HasDeadline(),
+		})
 		if err == nil && !reply.Changed && p.turn.Wait != nil {
 			err = p.turn.Wait(time.Duration(reply.Count) * time.Millisecond)
 		}

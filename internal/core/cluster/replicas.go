@@ -130,12 +130,6 @@ func (r *replica) Preview(index uint64, data []byte) {
 	}
 }
 
-func (r *replica) UseLog(log *store.Log) {
-	if user, ok := r.Machine.(consensus.LogUser); ok {
-		user.UseLog(log)
-	}
-}
-
 func (r *replica) Fetch(entries [][]byte, ready func()) bool {
 	fetcher, ok := r.Machine.(consensus.Fetcher)
 	return ok && fetcher.Fetch(entries, ready)

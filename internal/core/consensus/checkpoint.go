@@ -117,18 +117,12 @@ func (h *Host) checkpointDue() bool {
 		return h.cut.stage == capturing
 	case c.failing:
 		return h.ticks-c.ended >= checkpointRetryTicks
-	case len(h.logged.unsliced) > 0:
-		return true
 	case c.wanted && c.hasRested(h.ticks):
 		return true
 	default:
 		nears := func(amount, limit int64) bool { return amount >= limit*int64(100-c.early)/100 }
-		logBytes, ticks := int64(h.log.Stats().SyncedBytes-c.logBytes), int64(h.ticks-c.unsavedSince)
-		if h.isInBurst() {
-			logBytes, ticks = logBytes-h.logged.arrived-h.logged.arrived/4, 0 // More pieces wait to be applied.
-		}
 		return c.unsaved && (h.engine.Backlogged() || nears(h.engine.Unsaved()-h.unsavedToKeep(), h.config.UnsavedBytes) ||
-			nears(logBytes, h.logLimit()) || nears(ticks, int64(h.tickLimit())))
+			nears(int64(h.log.Stats().SyncedBytes-c.logBytes), h.logLimit()) || nears(int64(h.ticks-c.unsavedSince), int64(h.tickLimit())))
 	}
 }
 
@@ -145,13 +139,11 @@ func (h *Host) mayCheckpointForSnapshots() bool {
 }
 
 func (h *Host) checkpointIfDue() {
-	switch c, isDue := &h.checkpoints, h.checkpointDue(); {
-	case isDue && len(h.logged.unsliced) > 0 && !h.cut.timesCheckpoints():
-		h.checkpointSlice()
-	case isDue:
+	switch c := &h.checkpoints; {
+	case h.checkpointDue():
 		c.wanted, c.unsaved, c.logBytes = false, false, h.log.Stats().SyncedBytes
 		c.early = int(h.env.Random() % 40)
-		h.checkpointAll()
+		h.checkpoint(h.inOrder(), h.engine.Checkpoint)
 	case len(c.forSnapshots) > 0 && !c.running && h.mayCheckpointForSnapshots() && c.hasRested(h.ticks):
 		h.checkpoint(c.forSnapshots, h.engine.CheckpointSome)
 	}
@@ -170,7 +162,6 @@ func (h *Host) checkpoint(candidates []*replica, save func([]*store.Shard, [][]b
 			continue
 		}
 		r.machine.Save()
-		r.noteCapture()
 		next := newHeader(r.applied, r.members)
 		next.Sum, next.Base, next.Cuts = r.sumAt(r.applied.index), r.bases.shared.saved(), r.cuts
 		next.Earlier, next.Landmarks = r.landmarksToSave()
@@ -194,7 +185,6 @@ func (h *Host) checkpoint(candidates []*replica, save func([]*store.Shard, [][]b
 		}
 		c.running, c.failing, c.ended = false, err != nil, h.ticks
 		c.noRoom = durable.IsNoRoom(err)
-		h.endCapture(replicas, err)
 		if err == nil {
 			h.stats.Checkpoints++
 			for i, r := range replicas {

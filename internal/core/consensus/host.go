@@ -73,7 +73,6 @@ type Host struct {
 	sending       []*snapshotSend
 	waitingSend   []*snapshotSend
 	pacing        pacing
-	logged        logged
 	receiving     []*snapshotReceive
 	// refuseUntil is the tick until which snapshots are refused, after one could not be stored.
 	refuseUntil int
@@ -199,7 +198,6 @@ func (h *Host) Tick() {
 	h.tickRemnants()
 	h.tickCatchups()
 	h.tickRetention()
-	h.tickLogged()
 	h.tickStarts()
 }
 

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -141,7 +140,7 @@ func (h *Host) releaseLog() {
 	for _, r := range h.inOrder() {
 		r.log.compact(r.log.lastBelow(keepFrom))
 	}
-	h.log.Release(min(keepFrom, cmp.Or(h.logged.pinned, keepFrom)), replayFrom)
+	h.log.Release(keepFrom, replayFrom)
 }
 
 // firstFreshSegment returns the segment before which unapplied entries are copied forward. It allows

@@ -135,10 +135,12 @@ func TestAFirstPieceThatComesBeforeItsTurnWaitsAndReachesNoShard(t *testing.T) {
 	require.Len(t, put.Data, limits.PieceBytes)
 }
 
-func TestFetchesOfStatesYieldToABacklogOfSaves(t *testing.T) {
-	const fetches = 20
-	r := newRig(t, wire.Version7)
-	begun, waiting := r.takeAllTurns(1<<30), r.connect(1)
+// A gateway reads this many pieces at once.
+const fetches = 16
+
+// fetchBesideABacklog has states wait for over a second, with the last of them from waiting. Then it begins the fetches.
+func (r *rig) fetchBesideABacklog(waiting *worker, hasDeadline bool) (calls int) {
+	begun := r.takeAllTurns(1 << 30)
 	keepBusy := func() {
 		for id := range uint64(50) {
 			r.connect(1000 + uint64(r.now) + id).askTurn(1 << 30)
@@ -146,9 +148,9 @@ func TestFetchesOfStatesYieldToABacklogOfSaves(t *testing.T) {
 		begun[0].storePiece(1)
 		r.pass(600 * time.Millisecond)
 	}
-	waiting.askTurn(1 << 30)
 	keepBusy()
 	keepBusy()
+	waiting.send(wire.Request{Op: wire.OpAskTurn, ForClaim: &wire.ClaimID{Secret: 1}, Value: &wire.Value{Size: 1 << 30}, HasDeadline: hasDeadline})
 	begun[0].storePiece(1)
 	for id := range uint64(fetches) {
 		r.connect(200 + id).send(wire.Request{Op: wire.OpGetState, Claim: &wire.ClaimID{Secret: id}, Value: &wire.Value{Serial: 1}})
@@ -156,8 +158,29 @@ func TestFetchesOfStatesYieldToABacklogOfSaves(t *testing.T) {
 		located := status(command.Done)
 		located.Body = wire.Append(nil, &command.OwnedValue{Value: wire.Value{Serial: command.ScatteredSerial | 1, Size: stateBytes}})
 		call.answer(located)
+		r.endTurn()
+		calls, r.calls = calls+len(r.calls), nil
 	}
-	r.expectNoCall()
+	return calls
+}
+
+func TestFetchesOfStatesDoNotYieldToSteadySaves(t *testing.T) {
+	r := newRig(t, wire.Version7)
+	require.Equal(t, fetches, r.fetchBesideABacklog(r.connect(1), false))
+}
+
+func TestFetchesOfStatesYieldOnlyWhileAStateWithADeadlineWaits(t *testing.T) {
+	r := newRig(t, wire.Version7)
+	waiting := r.connect(1)
+	require.Zero(t, r.fetchBesideABacklog(waiting, true))
+	waiting.client.Close()
+	r.pass(200 * time.Millisecond)
+	require.Len(t, r.calls, fetches)
+}
+
+func TestFetchesOfStatesGetAShareBesideStatesWithDeadlines(t *testing.T) {
+	r := newRig(t, wire.Version7)
+	require.Zero(t, r.fetchBesideABacklog(r.connect(1), true))
 	r.pass(200 * time.Millisecond)
 	require.InDelta(t, 6, len(r.calls), 2)
 	require.EqualValues(t, 1, r.calls[0].command.(*command.GetPiece).Value.Piece, "a state that began with no bytes has its first in piece 1")

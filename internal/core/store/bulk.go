@@ -41,7 +41,7 @@ func (s *Shard) FreeBulk(space, number uint64) {
 func bulkRun(edits []edit) (n, size int) {
 	space := edits[0].key[:homeBytes+spaceBytes]
 	for ; n < len(edits) && edits[n].value != nil && bytes.HasPrefix(edits[n].key, space); n++ {
-		size += edits[n].valueBytes()
+		size += len(edits[n].value)
 	}
 	return n, size
 }
@@ -69,10 +69,6 @@ func (s *Shard) GetLater(space uint64, key string, done func(value []byte)) {
 	sp := s.spaces[space]
 	if sp == nil {
 		done(nil)
-		return
-	}
-	if r := sp.loggedAt(key); r != nil {
-		sp.getLogged(key, *r, done)
 		return
 	}
 	value, changed := sp.changedRecord(key)

@@ -11,8 +11,6 @@ type bulkChanges struct {
 	added []bulkRecord
 	// freed has the numbers of earlier records.
 	freed []uint64
-	// logged says where those of added lie whose values were left in the log.
-	logged []loggedRecord
 }
 
 // bulkRecord has no value once it has been freed.
@@ -74,7 +72,6 @@ func (sp *space) freeBulk(number uint64) {
 
 func (sp *space) captureBulk() bulkChanges {
 	sp.bulk, sp.savingBulk = bulkChanges{}, sp.bulk
-	sp.savingBulk.locateLogged()
 	return sp.savingBulk
 }
 
@@ -97,8 +94,7 @@ func (h home) bulkRange(space, first, end uint64) edit {
 // unsaveBulk takes back the changes of a checkpoint that has failed.
 func (sp *space) unsaveBulk(older bulkChanges) {
 	newer := sp.bulk
-	sp.bulk = bulkChanges{added: slices.Concat(older.added, newer.added), logged: slices.Concat(older.logged, newer.logged)}
-	sp.chargeRecords(loggedRecordBytes * len(older.logged))
+	sp.bulk = bulkChanges{added: slices.Concat(older.added, newer.added)}
 	for _, r := range older.added {
 		sp.chargeRecords(addedBytes + cap(r.value))
 	}
@@ -145,7 +141,7 @@ func (r *capturedRecords) appendBulk(edits []edit) []edit {
 	edits = appendBulkDeletions(edits, keys.home, keys.space, r.deleted)
 	for _, record := range r.bulk.added {
 		if record.value != nil {
-			edits = append(edits, edit{key: keys.of(record.number), value: record.value, logged: r.bulk.findLogged(record.number)})
+			edits = append(edits, edit{key: keys.of(record.number), value: record.value})
 		}
 	}
 	return edits

@@ -271,6 +271,8 @@ type Request struct {
 	// Discard marks a take whose purpose is to be rid of its tuples, so that they are never put back. From cluster version 6 on,
 	// no other take may remove a group's members.
 	Discard bool `msg:"discard,omitempty"`
+	// HasDeadline, in an OpAskTurn, says that the state is lost unless it is stored soon, since its worker has notice.
+	HasDeadline bool `msg:"has_deadline,omitempty"`
 }
 
 // Ending is what a Group does with its claims.

@@ -2889,8 +2889,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(58)
-	var zb0001Mask uint64 /* 58 bits */
+	zb0001Len := uint32(59)
+	var zb0001Mask uint64 /* 59 bits */
 	_ = zb0001Mask
 	if z.Stamp == 0 {
 		zb0001Len--
@@ -3111,6 +3111,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Discard == false {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000000
+	}
+	if z.HasDeadline == false {
+		zb0001Len--
+		zb0001Mask |= 0x400000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3489,6 +3493,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "discard"
 			o = append(o, 0xa7, 0x64, 0x69, 0x73, 0x63, 0x61, 0x72, 0x64)
 			o = msgp.AppendBool(o, z.Discard)
+		}
+		if (zb0001Mask & 0x400000000000000) == 0 { // if not omitted
+			// string "has_deadline"
+			o = append(o, 0xac, 0x68, 0x61, 0x73, 0x5f, 0x64, 0x65, 0x61, 0x64, 0x6c, 0x69, 0x6e, 0x65)
+			o = msgp.AppendBool(o, z.HasDeadline)
 		}
 	}
 	return
@@ -4078,6 +4087,12 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Discard")
 				return
 			}
+		case "has_deadline":
+			z.HasDeadline, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasDeadline")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4146,7 +4161,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint32Size + msgp.Uint64Size
 	}
-	s += 5 + msgp.BoolSize + 9 + msgp.BoolSize + 11 + msgp.BoolSize + 8 + msgp.BoolSize
+	s += 5 + msgp.BoolSize + 9 + msgp.BoolSize + 11 + msgp.BoolSize + 8 + msgp.BoolSize + 13 + msgp.BoolSize
 	return
 }
 

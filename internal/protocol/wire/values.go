@@ -2,7 +2,6 @@ package wire
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -20,17 +19,9 @@ func (op Op) IsOfValues() bool { return OpBeginPut <= op && op <= OpDeleteValue 
 // A piece is stored and read as a tuple of one field, whose length always takes four bytes.
 const pieceStart, pieceHeadBytes = "\x91\xc6", 6
 
-// PieceHead returns what precedes a piece of this size in that form.
-func PieceHead(size int) string { return string(appendPieceHead(nil, size)) }
-
-func appendPieceHead(dst []byte, size int) []byte {
-	return binary.BigEndian.AppendUint32(append(dst, pieceStart...), uint32(size))
-}
-
 // PieceTuple returns a copy of a piece in that form.
 func PieceTuple(piece []byte) []byte {
-	var head [pieceHeadBytes]byte
-	return slices.Concat(appendPieceHead(head[:0], len(piece)), piece)
+	return append(binary.BigEndian.AppendUint32([]byte(pieceStart), uint32(len(piece))), piece...)
 }
 
 // Piece returns the bytes in the reply to an OpGetPiece.

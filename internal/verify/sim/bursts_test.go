@@ -12,7 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
-// A checkpoint is due with each logBytes of log, and reads at most four times as much back.
+// A checkpoint is due with each logBytes of log.
 func withBurstCluster(t *testing.T, seed uint64, logBytes int64, play func(s *simulation, task *world.Task, c *client)) {
 	_, err := perform(seed, nil, func(s *simulation, task *world.Task) {
 		s.shape = shape{nodes: 3, replicas: 3, shards: 8, logBytes: logBytes, rebuildAfter: time.Hour}
@@ -44,35 +44,33 @@ func (s *simulation) putFullPieces(task *world.Task, c *client) {
 
 func (v *server) checkpoints() uint64 { return v.node.Cluster().Stats().Consensus.Checkpoints }
 
-func TestABurstOfPiecesIsReadFromTheLogAndCheckpointedInSlicesOnceItIsOver(t *testing.T) {
+// A piece needs room for its second copy before the log can give up the first, and the disk's reserve has room for only so many.
+func TestPiecesDoNotPileUpInTheLogDuringABurst(t *testing.T) {
 	t.Parallel()
-	const values = 30
+	const values, mostInLog = 30, 6
 	withBurstCluster(t, 1, 6<<20, func(s *simulation, task *world.Task, c *client) {
 		v := s.servers[0]
-		before := v.checkpoints()
+		last, inLog := v.checkpoints(), 0
 		for range values {
 			s.putFullPieces(task, c)
 			s.readValue(task, c)
+			if inLog++; v.checkpoints() > last {
+				last, inLog = v.checkpoints(), 0
+			}
+			s.require(inLog <= mostInLog, "values wait in the log", func() string { return fmt.Sprint(inLog) })
 		}
-		during := v.checkpoints()
-		s.require(during-before <= 1, "a burst was checkpointed", func() string { return fmt.Sprint(during - before) })
-		task.Sleep(5*time.Second, 5*time.Second)
-		s.require(v.checkpoints()-during >= 3, "a burst was checkpointed at once, or not at all", func() string { return fmt.Sprint(v.checkpoints() - during) })
 	})
 }
 
-func TestABurstOfPiecesOutlivesAPowerCutAtAnyMoment(t *testing.T) {
+func TestABurstOfPiecesOutlivesAPowerCut(t *testing.T) {
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			withBurstCluster(t, seed, 6<<20, func(s *simulation, task *world.Task, c *client) {
-				for range 26 {
+				// The seeds stop at different points between two checkpoints.
+				for range 26 + seed {
 					s.putFullPieces(task, c)
 				}
-				// The seeds stop before the first slice, and after each further one.
-				v := s.servers[0]
-				before := v.checkpoints()
-				s.require(task.Await(5*time.Second, func() bool { return v.checkpoints()-before >= seed }), "there were too few slices", s.openCalls)
 				for _, v := range s.servers {
 					v.PowerOff()
 					v.start()

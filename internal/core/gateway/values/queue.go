@@ -30,8 +30,8 @@ const (
 	idleAfter = time.Second
 	// An ask is answered within askFor. The state keeps its place for placeLasts, so that its client can ask again.
 	askFor, placeLasts = time.Second, 5 * time.Second
-	// Once states have waited for backlogReviews, only fetchesInReview pieces of saved states are read in each. In a wave
-	// those take the same network, and a late fetch only idles a slot, where a late save is lost.
+	// Once states have waited for backlogReviews, and while one of them has a deadline, only fetchesInReview pieces of saved states
+	// are read in each. In a wave those take the same network, and a late fetch only idles a slot, where a late save is lost.
 	backlogReviews, fetchesInReview = 10, 4
 	// reviewEvery is how often the timers run.
 	reviewEvery = 100 * time.Millisecond
@@ -69,6 +69,8 @@ type turn struct {
 	// weight is what it counts for now.
 	weight  int
 	hasLeft bool
+	// hasDeadline is set only while the state waits.
+	hasDeadline bool
 }
 
 // likelySize is the size, or a guess that grows with the state.
@@ -92,6 +94,8 @@ type queue struct {
 	underWay []*turn
 	// mayAdmit is set if anything has changed since the last admit.
 	mayAdmit bool
+	// deadlines counts the states that wait and have one.
+	deadlines int
 	// leastWaiting is at most the size of any state that waits.
 	leastWaiting int
 	// used is the weight of those under way, and sentBytes the size of the pieces that are on their way to shards.
@@ -121,6 +125,16 @@ func (q *queue) join(key stateKey, size int) *turn {
 	t = &turn{key: key, size: size}
 	t.place, q.turns[key] = q.waiting.PushBack(t), t
 	return t
+}
+
+// setDeadline notes whether a state that waits has a deadline.
+func (q *queue) setDeadline(t *turn, has bool) {
+	if t.hasDeadline {
+		q.deadlines--
+	}
+	if t.hasDeadline = has && t.place != nil; t.hasDeadline {
+		q.deadlines++
+	}
 }
 
 // await has w told of a turn. Unless that has come, admit does so at the end of the gateway's turn, or later.
@@ -194,6 +208,7 @@ func (q *queue) admitSmall() {
 
 func (q *queue) begin(t *turn) {
 	waiters := t.waiters
+	q.setDeadline(t, false)
 	q.waiting.Remove(t.place)
 	t.place, t.waiters, q.underWay = nil, nil, append(q.underWay, t)
 	q.hear(t)
@@ -227,6 +242,7 @@ func (q *queue) forget(t *turn) {
 		return
 	}
 	delete(q.turns, t.key)
+	q.setDeadline(t, false)
 	if q.weigh(t, 0); t.place != nil {
 		q.waiting.Remove(t.place)
 	} else {
@@ -279,9 +295,9 @@ func (q *queue) resize(bytes int, took time.Duration) {
 	q.window = max(min(q.window, q.memory/mostShare), leastWindow)
 }
 
-// isBacklogged reports whether states have been waiting for a while, and are getting through.
+// isBacklogged reports whether states have been waiting for a while, one of them has a deadline, and they are getting through.
 func (q *queue) isBacklogged() bool {
-	return q.waiting.Len() > 0 && q.reviews > backlogReviews && q.now()-q.storedAt < idleAfter
+	return q.deadlines > 0 && q.reviews > backlogReviews && q.now()-q.storedAt < idleAfter
 }
 
 // fetch starts the read of a state's piece, now or later.

@@ -38,6 +38,7 @@ func (o *turnRequest) Validate(*kernel.Preparer) error {
 
 func (o *turnRequest) Start() {
 	o.turn = o.queue.join(keyOf(&o.Request), int(o.Value.Size))
+	o.queue.setDeadline(o.turn, o.HasDeadline)
 	o.queue.await(o.turn, o)
 }
 

@@ -60,10 +60,6 @@ type Machine struct {
 	OnMarkedEnd func(*Claim)
 	// Decoder may be replaced by one that a node's machines share. It keeps alive the entries that it last decoded, which may be large.
 	Decoder *command.Decoder
-	// Log, if set, lets the store leave large pieces in their entries.
-	Log *store.Log
-	// entry is the one that is being applied.
-	entry []byte
 	// Views are those of the scans that are under way.
 	Views *scanview.Set
 
@@ -158,7 +154,6 @@ func (m *Machine) decodeOver(c *command.Logged, encoded []byte) (rest []byte) {
 // them decoded already, calls this and Execute in place of Apply.
 func (m *Machine) Enter(entry []byte) (commands []byte) {
 	m.Stamp, commands = base.SplitEntry(entry)
-	m.entry = entry
 	m.downtime.note(m.ledger.clock, m.Stamp)
 	m.ledger.clock = max(m.ledger.clock, m.Stamp)
 	m.Tenures.CountEntry()
@@ -169,7 +164,7 @@ func (m *Machine) Enter(entry []byte) (commands []byte) {
 func (m *Machine) Leave() {
 	clear(m.Fields[:cap(m.Fields)])
 	m.Previews.Leave()
-	m.settling.Settle, m.settling.decision, m.entry = nil, nil, nil
+	m.settling.Settle, m.settling.decision = nil, nil
 }
 
 // Clock is the highest stamp of any entry. Checkpoints keep it from version 3 on.

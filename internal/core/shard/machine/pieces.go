@@ -72,8 +72,7 @@ func (m *Machine) putPiece(c *command.PutPiece, _ *command.Pick) command.Outcome
 }
 
 func (m *Machine) storePiece(space uint64, id command.ValueID, piece uint32, data []byte) {
-	entry := store.Entry{Log: m.Log, Index: m.Probes.Entry(), Data: m.entry}
-	record := pieceRecord{m.store.AppendBulkFrom(entry, space, wire.PieceHead(len(data)), data), uint64(len(data))}
+	record := pieceRecord{m.store.AppendBulk(space, wire.PieceTuple(data)), uint64(len(data))}
 	m.store.Put(space, PieceKey(id, piece), m.Encode(&record))
 	m.setValueBytes(space, m.ValueBytes(space)+record.Bytes)
 }

@@ -49,9 +49,6 @@ func (st *State) BeginEntry(index uint64) {
 	}
 }
 
-// Entry is the index of the one that is being applied.
-func (st *State) Entry() uint64 { return st.recent.entry }
-
 // EndEntry says that it has been.
 func (st *State) EndEntry() { st.recent.applied = st.recent.entry }
 
