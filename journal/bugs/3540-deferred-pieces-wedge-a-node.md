@@ -10,4 +10,4 @@
 
 **Test.** `sim.TestPiecesDoNotPileUpInTheLogDuringABurst`.
 
-**Cost.** A wave's bytes are written twice while it lasts, which halves its rate where the disk is the limit.
+**Cost.** A wave's bytes are written twice while it lasts, and wait in memory in between. On three small nodes with one disk, a wave takes over twice as long, and a quarter more memory.

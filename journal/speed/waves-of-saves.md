@@ -44,11 +44,18 @@ I took measuring that room for having it. Another program, or another node on th
 
 | Way out | Verdict |
 |---|---|
-| Hold the room in files, as the ballast does | Not built. It must grow with the wave and be handed over to each slice, on file systems that may not allocate ahead. That is much new code for a gain that nobody has measured. |
+| Hold the room in files, as the ballast does | Not built. It must grow with the wave and be handed over to each slice, on file systems that may not allocate ahead. That is much new code on the path of a full disk. |
 | Let only as much wait as the reserve covers | Not built. That is at most 1 GiB of a wave's 6, and nodes that share a disk share one reserve. |
 | **Undo it** | Chosen. On six servers the network was the limit, and the wave stored no more with it than without. |
 
-The patch is worth another try where the disks are slower than the network, once it holds its room.
+I measured the gain only after undoing it, and it is larger than I had thought. Three nodes of 256 MiB, on four shared cores and one busy disk, stored 1,000 states of 1 MB in alternate runs:
+
+| | Seconds | Largest node, MiB |
+|---|---|---|
+| With the patch | 9, 9, 8 | 186, 203, 193 |
+| Without it | 22, 22, 17 | 249, 234, 245 |
+
+So the patch is worth another try wherever the disk is the limit, once it holds its room. The last three rows of figures for small nodes below may include its gain.
 
 ## What gateways count
 
