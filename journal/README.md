@@ -274,6 +274,7 @@ Where the time went, what was tried against it, and the figures of each release.
 | [scattered-moves](speed/scattered-moves.md) | Record | Why moving scattered matches is slow. |
 | [small-servers](speed/small-servers.md) | Current | Servers that are too small for a fleet's boot. |
 | [tails](speed/tails.md) | Record | Stalls and waits, as a worker feels them. |
+| [targets-of-07](speed/targets-of-07.md) | Record | The targets of 0.7, measured against 0.6. |
 | [targets-of-speed](speed/targets-of-speed.md) | Record | The targets of 0.6, measured against 0.5. |
 | [thousand-nodes](speed/thousand-nodes.md) | Current | Why a thousand nodes were slow to form. |
 | [two-ends](speed/two-ends.md) | Current | The time that a fleet loses at its start and its end. It has [a patch](speed/two-ends-early-parts.patch). |
