@@ -280,7 +280,7 @@ Where the time went, what was tried against it, and the figures of each release.
 | [two-ends](speed/two-ends.md) | Current | The time that a fleet loses at its start and its end. It has [a patch](speed/two-ends-early-parts.patch). |
 | [unpacking-ahead](speed/unpacking-ahead.md) | Current | Unpacking a large entry while it waits for its commit. |
 | [wake-ups](speed/wake-ups.md) | Current | Where a lone request's time went. |
-| [waves-of-saves](speed/waves-of-saves.md) | Current | Large states take turns. It has [a patch](speed/waves-of-saves-windows.patch). |
+| [waves-of-saves](speed/waves-of-saves.md) | Current | Large states take turns. It has patches for [windows](speed/waves-of-saves-windows.patch) and for [writing once](speed/waves-of-saves-writing-once.patch). |
 | [where-the-time-goes](speed/where-the-time-goes.md) | Record | The parts of a million slots' lost time. |
 | [whole-bill](speed/whole-bill.md) | Current | Measuring a campaign from first boot to last result. |
 

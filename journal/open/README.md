@@ -212,6 +212,8 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3462 | Other | Open, with a case in `bugs/reported/left`; the loop judges a run only once its handler has returned |
 | 3480 | Loss | [Fixed](../bugs/3480-last-look-misses-printed-results.md) in 0.7 |
 | 3499 | Loss | [Fixed](../bugs/3499-spill-changes-a-record-under-a-checkpoint.md) in 0.7; it was shown only as a data race |
+| 3500 | Hang | [Open](../bugs/3500-short-tries-go-on.md); a test's lucky seed had hidden it |
+| 3501 | Other | [Open](../bugs/3501-leaving-nodes-move-shards-twice.md); a test's lucky seed had hidden it |
 | 3520 | Loss | [Fixed](../bugs/3520-substitution-hides-a-filter.md) in 0.7 |
 | 3521 | Loss | [Fixed](../bugs/3521-handshake-hides-a-late-request.md) in 0.7 |
 | 3522 | Other | [Partly fixed](../bugs/3522-a-log-filter-slows-every-submit.md), and worse than 0.6 |
@@ -220,6 +222,8 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3525 | Other | [Open](../bugs/3525-appended-log-hides-a-saver.md), and worse than 0.6 |
 | 3526, 3527 | Other | [Fixed](../bugs/3526-copy-brings-a-torn-state-back.md) in 0.7, by undoing the fix of 3449 |
 | 3528 | Other | [Open](../bugs/3528-busy-port-refuses-a-first-write.md), and worse than 0.6 |
+| 3540, 3542 | Hang | [Fixed](../bugs/3540-deferred-pieces-wedge-a-node.md) in 0.7, by undoing the change that caused them |
+| 3541 | Other | [Fixed](../bugs/3541-resumes-yield-to-steady-saves.md) in 0.7 |
 | 2990, 2991 | Other | [Open](../checks/record-of-the-release-0.6.md#the-checkers-own-mistakes), in the second checker only |
 | 2920 | Hang | [Fixed](../bugs/2920-new-processes-outlast-an-urgent-jobs-delay.md) in 0.6 |
 | 2890 | Other | [Fixed](release-0.6.md#the-documented-programs-of-05) in 0.6 |

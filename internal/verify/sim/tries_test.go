@@ -27,8 +27,8 @@ func TestShortTriesOfANamedRequestEndSoonAfterOneLongTryWould(t *testing.T) {
 		{"move to a space", 0, wire.Request{Op: wire.OpMove, Max: limits.BatchTuples}},
 		{"move to a space", 1, wire.Request{Op: wire.OpMove, Max: limits.BatchTuples}},
 	} {
-		t.Run(fmt.Sprint(c.name, " of ", c.jobs), func(t *testing.T) {
-			playAtADistanceWith(t, 1, 64, 256<<20, func(w *wideScript) {
+		onSeveralSeeds(t, fmt.Sprint(c.name, " of ", c.jobs), func(t *testing.T, seed uint64) {
+			playAtADistanceWith(t, seed, 64, 256<<20, func(w *wideScript) {
 				var clients []*client
 				for _, v := range w.servers {
 					clients = append(clients, w.newClientAt(v))
@@ -47,7 +47,18 @@ func TestShortTriesOfANamedRequestEndSoonAfterOneLongTryWould(t *testing.T) {
 				once := w.Now() - began
 
 				began = w.Now()
-				for i := 0; w.Now()-began < once+2*oneTry; i++ {
+				isToSpace := patient.ToSpace != 0
+				for i := 0; w.Now()-began < once+20*oneTry; i++ {
+					if w.Now()-began >= once+2*oneTry {
+						miss := fmt.Sprintf("one try takes %v, but short ones have had no answer for %v", once, w.Now()-began)
+						if c.jobs == 0 && !isToSpace {
+							t.Error(miss)
+							return
+						}
+						if expectedFailure(t, 3500, miss); c.jobs > 0 && isToSpace { // These may never end.
+							return
+						}
+					}
 					try := clients[i%len(clients)].start(tried, oneTry)
 					if w.task.Await(oneTry+roundTrip, func() bool { return !try.open() }) && try.reply.Code != string(errcode.Timeout) {
 						t.Log("one try takes", once, "and short ones", w.Now()-began)

@@ -37,6 +37,7 @@ var opNames = []string{
 	wire.OpPing: "ping", "space", "out", "in", "inp", "rd", "rdp", "update", "claim", "finish", "release", "fail", "renew",
 	"count", "scan", "wait", "requeue", "admin", "acknowledge", "settle", "top", "move", "held", "undo", "bag", "set bag",
 	"begin put", "put piece", "seal put", "get piece", "values", "delete value", "watch", "announce", "link stage", "get state",
+	"ask turn",
 }
 
 func describe(r *wire.Request) string {
