@@ -51,6 +51,18 @@ This began at 8aa5356f, which is release 0.6, with 133 new bugs from testers and
 | 3442 | A program that reads a pipe and maps its state cannot save, though it could in 0.6. |
 | 3152 | A plain HTTP write or take gets 503 from a node that had not heard of its space. |
 
+The work on speed has changed these, although it was meant to weaken none. A second reader listed them.
+
+| Change | Why |
+|---|---|
+| After a notice, a job can go back without its newest large state. | That state could not have been stored in time. |
+| After slow replies, a client can take 3.9 s to leave a frozen node, and not 0.65 s. A loop leaves a dead shard after up to 5 s, or 30 s in a deep overload. | Fewer pings and requests |
+| `Connect` has no limit while a node shows that it is crowded. | No worker ends in a boot. |
+| A result behind an unanswered request waits for up to half a job's length, or twice the silence so far. Reads that are repeated together count as fresh however long that took. | Fuller requests |
+| An orderly stop can take 10 s longer, a slow node is relieved gradually, and a moved worker's claims last 0.25 s longer. | Restarts |
+| A replaced value's room can be freed an hour late while the disk has room. | Small saves |
+| After over 8,000 returned jobs, one may go to the back after 9 comebacks, and not 16. | Waves |
+
 ## What the fixes cost
 
 Only the figures given here were measured, mostly once and on busy cores. The fixes that are not named have no known cost.
@@ -98,9 +110,11 @@ Three testers searched for new bugs, and found 3300 to 3348. Five more then trie
 | Jobs, at 21775904 | Saves, second copies, restart files and the cluster's trouble, also with 0.6's workers and nodes | Python's libraries, 3009, 3013, 3032, 3034, 3324 | 3440 to 3449 |
 | The later fixes, at 115abbf0 | 3145, 3186, 3321, 3322 | 3187, 3188, 3303, 3323, and late copies for 3301 | 3460 to 3462, of which two were new since 0.6 |
 
+Two more tried later work. One had 3152, 3442, 3445, 3449, 3402 and 3408 at 5d274d81, and found 3520 to 3528, of which seven were caused by those fixes. The other had the storage of saves at e1ac9a17, and found 3540 to 3542, all new, but no lost or damaged state. **No tester has tried** the mends of those twelve, 3164 to 3167, or the changes to the worker loop, the sessions, the fair queue and followers' applying.
+
 Of a hundred everyday Python programs, 98 agreed with a plain run, one was refused, and one was parked. That was 3400, and it passes now.
 
-**No tester's report covers** 3180 to 3185, 3189, 3190, 3200, or the other fixes of the finds from 3300 on. Nobody has tried to break those from 3380 on.
+**No tester's report covers** 3180 to 3185, 3189, 3190, 3200, or the other fixes of the finds from 3300 on. Nobody has tried to break most of those from 3380 on.
 
 ## Checks that failed
 
@@ -120,6 +134,9 @@ Of a hundred everyday Python programs, 98 agreed with a plain run, one was refus
 | `.ci/run`, uncached, at c8c72de0 | **It failed** in the linter, on the order of two imports. |
 | The same at fc507c8c | **Three packages failed.** A test of the gateway gave its preparer no view, which the fix of 3440 reads. `TestARollingUpgrade` expected format 7 in a backup's index, which stays at 6 since 3341. `storage.TestBuckets/false` [timed out by chance](../bugs/3200-rigs-draw-the-same-subnet.md). The three tests were mended, and a second reader found them sound. The whole simulation passed, and the fault checks were skipped. |
 | The fault check at 522e53ee, for ten minutes with default settings and Python; seed 1983014240 | **It broke `live` after 340 s,** in `moved-folder`: the `circling` waits took up to 7.9 s, which fits 171. Its audit found no loss or wrong answer. The machine was otherwise idle, but 30 GB of files were being deleted from its disk for part of the run. |
+| `TestShortForm`, during the work on speed | Its cluster with small thresholds broke `live` in six of eight runs on four to six busy cores, and another did once. Mostly, large `out`s to one shard drained at three a second. That was not traced, and 522e53ee was not run beside it. It passed on quiet cores. |
+| `.ci/run`, uncached, at ca52d90d | **Three tests of the simulation failed,** so the fault checks were skipped. One lacked the name of a new operation. The others had passed by their seeds' luck, and **were changed after they failed:** see [3500](../bugs/3500-short-tries-go-on.md) and [3501](../bugs/3501-leaving-nodes-move-shards-twice.md). |
+| `TestLostRunsAreStopped`, `TestSickFleet` and `TestRatesAndTags` | Each missed a rare event or a bound on some seed when followers were applied off the loop in half of all simulated nodes. They run without that, as before, and depend on their seeds too. |
 | The case of 3403 | It still fails, at 0.226 s against 0.2 s. |
 | The case of 3340 | It is outdated, since it expects version 7 beside an old `backup --every`. An amended one passes. |
 | Older cases that cancel over HTTP without `space_id` | At least four now get status 400. The project's own three files were amended, and not run again. |
@@ -157,11 +174,17 @@ This is what the fixers report. Each ran the tests of its own packages, and chos
 | `rig/backup_fault.go` | It missed a failed backup that empties its folder, and has been mended |
 | The tests of histories and of drains' exit codes, the checker's `history.go`, the dashboard's label, the version in a peer's greeting, and the Python tests of parsing in turns and of a worker that was cut off | As strict, or stricter |
 | `TestABadBackupIsRefused`, `overlap_test.go` | They had lost a truncated index and a repeated chunk, which are checked again |
+| The simulation's `longestGathering`, and `TestATailInABusyClusterGathersAllResultsButTheLast` | **Weaker,** since they follow the longer waits. The first misses a calm loop that gathers too long. |
+| `TestHeldCallsGoByTheSharesOfTheirSpaces` | It was overwritten by mistake, and is restored. |
+| `bench overload` | It has four collectors, since one fell millions of results behind. |
 | `backupsToABucket`, the question before a drop | **Weaker, and not mended.** Nothing now kills a bucket's first backup at its index, or drops an empty space on a terminal. |
 | `test_on_finish_hears_of_stored_and_lost_results` | It was weaker. A new test checks that `on_finish` is silent at the maximum age. |
 
 ## Leads without a case
 
+- `loop.renewReads` waits without checking its job's claim, so after a long outage a job whose claim has gone may start.
+- An election that outlasts a large state's deadline may give that state up.
+- `cluster.replica` does not pass `LastWeight` on, so `consensus.Weigher` never acts in a real node.
 - Under a rate of two a second, two jobs that said "later" seemed to take every start from four fresh ones.
 - A Go call whose own short deadline gives `outcome_unknown` is excused as the cluster's trouble.
 - 300 idle wide bags with a rate of one an hour took 1.17 cores against 0.70, since each borrows from every shard. A shard that stood in for a bag's home may start an extra job in a later outage.
