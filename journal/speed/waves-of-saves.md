@@ -18,7 +18,7 @@ Three replicas put 6 GB on each disk, which is 15 s at 400 MB/s. A node writes e
 
 An ask is answered each second with an estimate, and the client decides whether to go on. So no deadline travels, a notice may come while a state waits, and a worker that is closing can tell a queue that moves from a dead cluster. The estimate counts only after a quarter of the time, or one election would send a whole wave back.
 
-The window follows the pieces' mean delay. It grows by an eighth of what is stored, which bounds the unfinished share. I first had it halve whenever the delay passed its target. On six servers, the three gateways beside the busiest replicas then stayed at two states and stored 10 to 18 MB/s, against 88 for the others. It now shrinks by the excess, and gains one state in each round. That change has only been run on one machine.
+The window follows the pieces' mean delay. It grows by an eighth of what is stored, which bounds the unfinished share. I first had it halve whenever the delay passed its target. On six servers, the three gateways beside the busiest replicas then stayed at two states and stored 10 to 18 MB/s, against 88 for the others. It now shrinks by the excess, and gains one state in each round. The later runs on six servers have that change, but did not time it apart.
 
 In `models/turns.pml`, a silent state must stop counting but keep its turn. If it is forgotten, a slow link sends its first piece for ever.
 
@@ -46,7 +46,7 @@ I took measuring that room for having it. Another program, or another node on th
 |---|---|
 | Hold the room in files, as the ballast does | Not built. It must grow with the wave and be handed over to each slice, on file systems that may not allocate ahead. That is much new code on the path of a full disk. |
 | Let only as much wait as the reserve covers | Not built. That is at most 1 GiB of a wave's 6, and nodes that share a disk share one reserve. |
-| **Undo it** | Chosen. On six servers the network was the limit, and the wave stored no more with it than without. |
+| **Undo it** | Chosen. On six servers the network was the limit in the runs before that, and the wave stored no more with it than without. In the run after it, the disks were full and a neighbour waited. |
 
 I measured the gain only after undoing it, and it is larger than I had thought. Three nodes of 256 MiB, on four shared cores and one busy disk, stored 1,000 states of 1 MB in alternate runs:
 
@@ -85,7 +85,7 @@ Each is one run. The six servers were different machines each time, and the host
 | With turns, scattered pieces and the leaders' bound | 3,956 | 3 | 99 ms | |
 | And with the checkpoint put off, which is now undone | 3,828 | | 166 ms | 1.3 GB |
 
-In the last run the disks were not the limit, so it does not show what writing once gains. Each took 130 to 190 MB/s for its log, and nothing else until the wave was over.
+[Two later runs](falling-behind.md#the-wave-of-12-gb-1) stored 1,514 and 4,784. In the third of these the disks were not the limit, so it does not show what writing once gains. Each took 130 to 190 MB/s for its log, and nothing else until the wave was over.
 
 | Three nodes of 256 MiB on four shared cores | Result |
 |---|---|

@@ -78,7 +78,7 @@ func checkHandOvers(t *testing.T, change string, mostAgain int, before, after ad
 	t.Logf("%s: %d hand-overs, of which %d moved a shard again", change, total, again)
 	if mostAgain > 0 && again > mostAgain {
 		expectedFailure(t, 3501, fmt.Sprintf("the %s moved %d shards again", change, again))
-		mostAgain = total / 4
+		mostAgain = 10
 	}
 	assert.LessOrEqual(t, again, mostAgain, change)
 	for _, node := range after.Nodes {
