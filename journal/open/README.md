@@ -123,7 +123,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3161 | Hang | [Fixed](../bugs/3161-wave-passes-memory.md) in 0.7 |
 | 3162 | Hang | [Fixed](../bugs/3162-removing-saved-jobs-freezes.md) in 0.7 |
 | 3163 | Hang | [Fixed](../bugs/3163-cancel-of-small-saves-stalls.md) in 0.7 |
-| 3164 | Hang | Open, with a case in `bugs/reported/limits` |
+| 3164 | Hang | [Fixed](../bugs/3164-restart-of-busy-servers.md) in 0.7, and its case passed three times at full size. Servers with no slack still tip over. |
 | 3165 | Other | [Fixed](../bugs/3165-a-read-for-each-job.md) in 0.7 |
 | 3166 | Other | [Partly fixed](../bugs/3166-unused-settings-load-the-cluster.md): unused quotas still keep nodes busy |
 | 3167 | Other | [Fixed](../bugs/3167-many-spaces-lose-their-metrics.md) in 0.7, but a node whose loop is over 2 s behind still leaves its spaces out |

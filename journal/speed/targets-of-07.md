@@ -88,4 +88,4 @@ SHARDLINE_BIN=$PWD/bin/shardline PYTHONPATH=bugs/reported python3 bugs/reported/
 
 Those runs had no worker's error and no unplanned election. The run of 0.6 that was cut off had 449,000 busy slots at second 30, and was not audited.
 
-The second command is the case of [3164](../bugs/3164-restart-of-busy-servers.md), unchanged and at full size. It prints tenths of a second, so each run idled under 0.05 s. There was no time to run it on 0.6, whose earlier runs idled 1.5 to 29 s.
+The second command is the case of [3164](../bugs/3164-restart-of-busy-servers.md), unchanged and at full size, as 1c2b5a46 has it. It has since been removed, since it passes. It prints tenths of a second, so each run idled under 0.05 s. There was no time to run it on 0.6, whose earlier runs idled 1.5 to 29 s.

@@ -42,7 +42,8 @@ with Cluster(shards=4) as c:
     h, refused = c.http(0), 0
     h.call("PUT", "/v1/spaces/lab", {})
     for _ in range(150):
-        assert h.call("POST", "/v1/spaces/lab/empty")[0] == 200
+        space = h.call("GET", "/v1/spaces/lab")[1]["id"]
+        assert h.call("POST", f"/v1/spaces/lab/empty?space_id={space}")[0] == 200
         refused += c.http(0).post("out", "lab", tuple=["x"])[0] != 200
     stop.set()
 verdict(not refused, f"{refused} of 150 first writes were refused, beside {callers} other callers")
