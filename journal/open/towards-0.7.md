@@ -137,6 +137,7 @@ Of a hundred everyday Python programs, 98 agreed with a plain run, one was refus
 | `TestShortForm`, during the work on speed | Its cluster with small thresholds broke `live` in six of eight runs on four to six busy cores, and another did once. Mostly, large `out`s to one shard drained at three a second. That was not traced, and 522e53ee was not run beside it. It passed on quiet cores. |
 | `.ci/run`, uncached, at ca52d90d | **Three tests of the simulation failed,** so the fault checks were skipped. One lacked the name of a new operation. The others had passed by their seeds' luck, and **were changed after they failed:** see [3500](../bugs/3500-short-tries-go-on.md) and [3501](../bugs/3501-leaving-nodes-move-shards-twice.md). |
 | `TestLostRunsAreStopped`, `TestSickFleet` and `TestRatesAndTags` | Each missed a rare event or a bound on some seed when followers were applied off the loop in half of all simulated nodes. They run without that, as before, and depend on their seeds too. |
+| `TestSixThousandClientsReturnToARestartedNode` | Its build failed once, since files had been deleted from Go's cache to free the disk. |
 | The case of 3403 | It still fails, at 0.226 s against 0.2 s. |
 | The case of 3340 | It is outdated, since it expects version 7 beside an old `backup --every`. An amended one passes. |
 | Older cases that cancel over HTTP without `space_id` | At least four now get status 400. The project's own three files were amended, and not run again. |
@@ -145,8 +146,8 @@ Of a hundred everyday Python programs, 98 agreed with a plain run, one was refus
 
 This is what the fixers report. Each ran the tests of its own packages, and chosen ones of the others.
 
-- The long fault checks, `models/check.sh` as a whole, and most of the cases of earlier releases' bugs. [The timings](../speed/cost-of-the-fixes-of-07.md) leave out the last fixes.
-- The new cases of 3164 and 3165. Those of 2460, 2461, 3160, 3161, 3167 and the quotas of 3166 showed their bugs. That of 3166's rates passed twice on busy cores, though nothing was done for it.
+- A long fault check of 30 minutes. One of five minutes passed at dfb56383, with default settings and Python (seed 1099775917): 1,366,118 requests under 36 faults, with a longest stall of 2.6 s.
+- `models/check.sh` as a whole, and most of the cases of earlier releases' bugs. [The timings](../speed/cost-of-the-fixes-of-07.md) leave out the last fixes.
 - The planted bugs for rules 1 and 2 of the servers, the fault check's filled disks and lowered replicas, and the matrix of each worker and command across an outage, a full disk and a quota.
 - Most planted bugs. They still apply, but `copys-failure-costs-a-try` was rewritten and not run.
 - A record of requests by an independent tester on the fixed code.
