@@ -138,6 +138,7 @@ Of a hundred everyday Python programs, 98 agreed with a plain run, one was refus
 | `.ci/run`, uncached, at ca52d90d | **Three tests of the simulation failed,** so the fault checks were skipped. One lacked the name of a new operation. The others had passed by their seeds' luck, and **were changed after they failed:** see [3500](../bugs/3500-short-tries-go-on.md) and [3501](../bugs/3501-leaving-nodes-move-shards-twice.md). |
 | `TestLostRunsAreStopped`, `TestSickFleet` and `TestRatesAndTags` | Each missed a rare event or a bound on some seed when followers were applied off the loop in half of all simulated nodes. They run without that, as before, and depend on their seeds too. |
 | `TestSixThousandClientsReturnToARestartedNode` | Its build failed once, since files had been deleted from Go's cache to free the disk. |
+| `.ci/run`, uncached, at 1a493426 | **`cli.TestSavedProgress` failed by chance.** It expected three runs of a job, but a worker that has finished nothing may hand a failure back for no try. That happened in 5 of 96 runs, and in 1 of 128 at 522e53ee. **The test was changed,** and now compares each state with the runs that it counts. It passed 128 times, and has had no second reader. |
 | The case of 3403 | It still fails, at 0.226 s against 0.2 s. |
 | The case of 3340 | It is outdated, since it expects version 7 beside an old `backup --every`. An amended one passes. |
 | Older cases that cancel over HTTP without `space_id` | At least four now get status 400. The project's own three files were amended, and not run again. |

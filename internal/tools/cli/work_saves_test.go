@@ -43,13 +43,19 @@ func (s *shell) resumesFrom(want string, flags ...string) {
 
 func fileFollowsItsJob(s *shell) {
 	s.add("a", "b", "c")
-	script := s.script(`cd "$SHARDLINE_SCRATCH"; state=$(cat "${SHARDLINE_SAVED-/dev/null}")$3
+	script := s.script(`printf $3 >> runs-$3; cd "$SHARDLINE_SCRATCH"; state=$(cat "${SHARDLINE_SAVED-/dev/null}")$3
 		[ "$SHARDLINE_FAILURES" = 2 ] && exec echo "(\"result\", \"$state\")"
 		printf $state > state; shardline save state; echo changed > state; exit 1`)
 	worker := s.command(clustertest.Binary(s), "work", jobs, "--until-done", "-j", "3", "--signal-grace", "0", "--", script)
 	worker.Env = append(worker.Env, "SHARDLINE_SAVED="+s.path(s.write("outer", "of an outer job")))
 	worker.start().exits(0)
-	s.sameLines("(\"result\", \"aaa\")\n(\"result\", \"bbb\")\n(\"result\", \"ccc\")", s.ok("scan", `("result", ?string)`))
+	var results []string
+	for _, job := range []string{"a", "b", "c"} { // A worker that has finished nothing may hand a failed job back for no try.
+		runs := s.read("runs-" + job)
+		require.GreaterOrEqual(s, len(runs), 3)
+		results = append(results, fmt.Sprintf(`("result", %q)`, runs))
+	}
+	s.sameLines(strings.Join(results, "\n"), s.ok("scan", `("result", ?string)`))
 }
 
 func folderOutlivesItsWorker(s *shell) {
