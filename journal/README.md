@@ -341,6 +341,7 @@ How both are laid out, and how newcomers fared with them.
 | Entry | State | Subject |
 |---|---|---|
 | [adding-a-setting](project/adding-a-setting.md) | Record | An outsider adds a setting by the architecture page. It has [a patch](project/adding-a-setting.patch). |
+| [contradictions-of-0.6](project/contradictions-of-0.6.md) | Record | Where the manual disagreed with itself, and how each place was settled. |
 | [manual](project/manual.md) | Current | Why and how the manual was rewritten. |
 | [new-user](project/new-user.md) | Record | A first try from the README alone. |
 | [rooms-of-the-gateway](project/rooms-of-the-gateway.md) | Current | Splitting the gateway by who owns the state. |
