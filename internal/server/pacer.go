@@ -13,7 +13,7 @@ const (
 	// pacedAhead is how much a small reply may find ahead of it on the way to the sockets.
 	pacedAhead = 8 << 20
 	pacerPoll  = time.Millisecond
-	// A client that is owed much is hung up on once it has read nothing for stalledAfter.
+	// A client that is owed much is hung up on once it has read nothing for stalledAfter, if it is in another's way.
 	stalledAfter = time.Second
 	// Requests whose replies were dropped are asked for again at this many bytes of replies a second.
 	askAgainRate = 256 << 20
@@ -30,6 +30,8 @@ type pacer struct {
 	owed []*client
 	// isShort says that some of them wait only for room that all share.
 	isShort bool
+	// hasRefused says that a reply has found no room in this turn, and its client is not among those.
+	hasRefused bool
 	// sharers counts the queued replies that point at each run of tuples, and bytes is those runs' size.
 	sharers    map[*byte]int
 	bytes      int64
@@ -40,8 +42,8 @@ type pacer struct {
 // debt is what the pacer has for one client.
 type debt struct {
 	replies []pacedReply
-	// unsent is how much its socket had left to take at progressAt, which is when that last changed.
-	unsent     int64
+	// backlog is how much its socket had refused at progressAt, which is when that last changed.
+	backlog    int64
 	progressAt time.Duration
 }
 
@@ -64,10 +66,11 @@ func (p *pacer) add(c *client, r *wire.Reply, limit int64) bool {
 	case c.resends:
 		paced = pacedReply{wire.Reply{Slot: r.Slot, Seq: r.Seq, ClusterVersion: r.ClusterVersion, Again: true}, len(r.Tuples)}
 	default:
+		p.hasRefused = true
 		return false
 	}
 	if len(c.debt.replies) == 0 {
-		p.owed, c.debt.progressAt = append(p.owed, c), c.clients.loop.Now()
+		p.owed, c.debt.progressAt = append(p.owed, c), c.clients.pacerTime()
 	}
 	c.debt.replies = append(c.debt.replies, paced)
 	return true
@@ -86,6 +89,9 @@ func (p *pacer) next(c *client) pacedReply {
 	}
 	return first
 }
+
+// pacerTime is the clock itself. The loop's time is that of the turn's start, and the disk may since have taken seconds.
+func (cs *clients) pacerTime() time.Duration { return time.Since(cs.loop.started) }
 
 // hasRoom reports whether a large reply may be staged. It lets over half of the budget
 // fill, because only then are clients that have stopped reading closed quickly.
@@ -119,11 +125,12 @@ func (cs *clients) sendLarge(c *client, r *wire.Reply) bool {
 
 func (cs *clients) stagePaced() {
 	p := &cs.pacer
+	defer func() { p.hasRefused = false }()
 	p.isShort = false
 	if len(p.owed) == 0 {
 		return
 	}
-	now := cs.loop.Now()
+	now := cs.pacerTime()
 	for served := true; served && !p.isShort; {
 		served = false
 		for range len(p.owed) {
@@ -163,12 +170,14 @@ func (cs *clients) payOnce(c *client, now time.Duration) bool {
 	return true
 }
 
-// dropIfStalled hangs up on a client that is owed much and reads nothing. It drops the replies of any that has ended.
+// dropIfStalled hangs up on a client that is owed much and reads nothing, while others need the room.
+// Bytes that the node has yet to write are no sign of that. It drops the replies of any client that has ended.
 func (cs *clients) dropIfStalled(c *client, now time.Duration) bool {
 	d := &c.debt
-	switch unsent := c.conn.Unsent(); {
-	case unsent != d.unsent || unsent == 0:
-		d.unsent, d.progressAt = unsent, now
+	switch backlog := c.conn.Backlog(); {
+	case backlog != d.backlog || backlog == 0:
+		d.backlog, d.progressAt = backlog, now
+	case len(cs.pacer.owed) == 1 && !cs.pacer.hasRefused:
 	case now-d.progressAt >= stalledAfter && c.unread() > cs.unsent.Limit/4 && !c.ended && !c.conn.inProcess:
 		cs.stats.slowReaders++
 		c.hangUp()

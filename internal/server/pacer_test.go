@@ -2,16 +2,19 @@ package server_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -58,6 +61,41 @@ func TestDifferentLargeRepliesThatDoNotFitAreEachDeliveredOnce(t *testing.T) {
 	}
 	require.NoError(t, takers.Wait())
 	require.Zero(t, f.metric(0, "shardline_slow_readers_total"))
+}
+
+// askForMuch returns a connection that has asked for count different large tuples, and has read none.
+func (f *fixture) askForMuch(count int) *rawConn {
+	greeting := wire.Hello{Version: wire.Version, Client: rand.Uint64(), Resends: true}
+	c := f.dial(0, nil).greet(wire.AppendFrame([]byte(wire.ClientPreamble), &greeting))
+	read := wire.Request{Op: wire.OpRd, Space: c.defaultSpace()}
+	other := f.connect()
+	for i := range count {
+		read.Slot, read.Pattern = uint32(i+1), encoded(f.t, fmt.Sprintf(`("big", %d, ?bytes)`, i))
+		c.write(c.frame(read))
+		f.roundTrip(other) // The replies come one by one, so they fill the socket first and the pacer next.
+	}
+	return c
+}
+
+func TestAClientThatPausesIsHungUpOnOnlyForAnothersSake(t *testing.T) {
+	t.Parallel()
+	f := start(t, 1, "--memory", "128MiB")
+	const count = 24
+	client, payload := f.connect(), largePayload()
+	for i := range count {
+		require.NoError(t, client.Out(f.ctx, shardline.Tuple{"big", i, payload}))
+	}
+	lone := f.askForMuch(count)
+	time.Sleep(2 * time.Second) // This outlasts what a client gets while others wait.
+	for range count {
+		_, err := wire.ReadFrame(lone.reader, limits.FrameBytes)
+		require.NoError(t, err)
+	}
+	require.Zero(t, f.metric(0, "shardline_slow_readers_total"))
+
+	f.askForMuch(count)
+	f.askForMuch(count)
+	f.eventually(func() bool { return f.metric(0, "shardline_slow_readers_total") > 0 })
 }
 
 // Such a client loses what waits in the pacer when it is hung up on, but not what its socket has.
