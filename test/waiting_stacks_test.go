@@ -4,6 +4,8 @@ package test
 
 import (
 	"context"
+	"os"
+	"os/exec"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -14,9 +16,17 @@ import (
 	sl "github.com/shardline/shardline"
 )
 
-// It is not parallel, since it measures the whole process.
 func TestTheStackOfAWaitingTakeStaysWithin4KiB(t *testing.T) {
-	const callers = 4000
+	const callers, ownProcess = 4000, "SHARDLINE_TEST_OWN_STACKS"
+	if os.Getenv(ownProcess) == "" { // It measures the whole process, and Go sizes new stacks by the others that it has seen.
+		t.Parallel()
+		alone := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.v")
+		alone.Env = append(os.Environ(), ownProcess+"=1", "GODEBUG=adaptivestackstart=0")
+		output, err := alone.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		t.Logf("%s", output)
+		return
+	}
 	s := newSpaceAt(t, sharedAddrs(t), nil)
 	require.NoError(t, s.Out(s.ctx, sl.Tuple{"other"}))
 	for name, take := range map[string]func(context.Context) error{
@@ -39,6 +49,7 @@ func TestTheStackOfAWaitingTakeStaysWithin4KiB(t *testing.T) {
 			}
 			s.awaitWaiters(callers)
 			runtime.ReadMemStats(&after)
+			t.Log("bytes for each caller:", (after.StackInuse-before.StackInuse)/callers)
 			require.Less(t, after.StackInuse, before.StackInuse+callers*6<<10, "the next size of a stack is 8 KiB")
 		})
 	}

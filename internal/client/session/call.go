@@ -159,6 +159,11 @@ func (s *Session) awaitInto(ctx context.Context, c *call, reply *wire.Reply) err
 		s.MeetTrouble(err)
 		return err
 	}
+	return s.collect(c, reply)
+}
+
+// collect frees the slot of a call that has ended. Its large frame must not lie beneath a caller that waits.
+func (s *Session) collect(c *call, reply *wire.Reply) error {
 	*reply = c.reply
 	err := c.err
 	s.mu.Lock()
