@@ -14,19 +14,21 @@ import (
 
 // Arrivals orders input against a series of marks, without a clock. Input is after a mark if its socket was
 // found empty when that mark had been set. Input that has waited there since before keeps an earlier mark.
+// A busy port may never be empty, so there a mark also takes its place behind the connections that wait.
 type Arrivals struct {
 	latest atomic.Uint64
 	queues sync.Map // of *queue
 }
 
 // Mark sets the latest mark, and returns when each empty socket has it. The others get it once they have been read.
-func (a *Arrivals) Mark(mark uint64) {
-	if a.latest.Swap(mark) == mark {
+func (p *Port) Mark(mark uint64) {
+	if p.latest.Swap(mark) == mark {
 		return
 	}
-	for key := range a.queues.Range {
+	_ = p.queue.raw.Control(func(fd uintptr) { p.queue.markBacklog(fd, mark) }) // A closed socket needs no mark.
+	for key := range p.queues.Range {
 		q := key.(*queue)
-		_ = q.raw.Control(func(fd uintptr) { q.look(fd) }) // A closed socket needs no mark.
+		_ = q.raw.Control(func(fd uintptr) { q.look(fd) })
 	}
 }
 
@@ -35,6 +37,9 @@ type queue struct {
 	arrivals *Arrivals
 	raw      syscall.RawConn
 
+	// placing keeps the reader from taking more while a mark is placed.
+	placing sync.Mutex
+
 	mu sync.Mutex
 	// mark is before all the input that has not been taken.
 	mark uint64
@@ -42,6 +47,47 @@ type queue struct {
 	isTaking bool
 	// taken is the mark of the input that was taken last.
 	taken atomic.Uint64
+	// takings counts the times that input was taken, and placed are the marks among a port's connections, in order.
+	takings uint64
+	placed  []placedMark
+}
+
+// placedMark is before all the connections that are accepted after this many.
+type placedMark struct{ mark, after uint64 }
+
+// markBacklog places a mark behind the connections that have come so far. The count would not show whether it includes
+// one that is being accepted, so it waits for that. An accept cannot block while there are connections.
+func (q *queue) markBacklog(fd uintptr, mark uint64) {
+	q.placing.Lock()
+	defer q.placing.Unlock()
+	for !q.placeMark(fd, mark) {
+		time.Sleep(acceptTime)
+	}
+}
+
+// acceptTime is about how long an accept takes.
+const acceptTime = 20 * time.Microsecond
+
+func (q *queue) placeMark(fd uintptr, mark uint64) (isDone bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	switch count, isKnown := backlog(fd); {
+	case !isKnown:
+	case !q.isTaking:
+		q.placed = append(q.placed, placedMark{mark, q.takings + count})
+	case count == 0:
+		q.placed = append(q.placed, placedMark{mark, q.takings + 1})
+	default:
+		return false
+	}
+	q.passMarks()
+	return true
+}
+
+func (q *queue) passMarks() {
+	for len(q.placed) > 0 && q.placed[0].after <= q.takings {
+		q.mark, q.placed = q.placed[0].mark, q.placed[1:]
+	}
 }
 
 func (a *Arrivals) follow(raw syscall.RawConn, mark uint64) *queue {
@@ -60,7 +106,7 @@ func (q *queue) look(fd uintptr) (hasInput bool) {
 		ready, err = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
 	}
 	if hasInput = ready != 0; !hasInput && !q.isTaking {
-		q.mark = latest
+		q.mark, q.placed = latest, nil
 	}
 	return hasInput
 }
@@ -68,6 +114,8 @@ func (q *queue) look(fd uintptr) (hasInput bool) {
 // await returns when there is input, or the taking of it will fail at once. The reader then takes some, and calls took.
 func (q *queue) await() {
 	_ = q.raw.Read(q.look) // The reader meets the same failure.
+	q.placing.Lock()
+	defer q.placing.Unlock()
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.isTaking = true
@@ -78,7 +126,9 @@ func (q *queue) took(hasSome bool) {
 	defer q.mu.Unlock()
 	if q.isTaking = false; hasSome {
 		q.taken.Store(q.mark)
+		q.takings++
 	}
+	q.passMarks()
 }
 
 // Port is a listener whose connections know the marks that their input came after.
@@ -108,7 +158,7 @@ func (p *Port) MarkFromStart(mark uint64) {
 	p.Mark(mark)
 	p.queue.mu.Lock()
 	defer p.queue.mu.Unlock()
-	p.queue.mark = mark
+	p.queue.mark, p.queue.placed = mark, nil
 }
 
 // Accept returns the next connection. Two calls may not overlap.

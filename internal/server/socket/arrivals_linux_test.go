@@ -49,3 +49,36 @@ func TestInputKeepsTheMarkThatItCameAfter(t *testing.T) {
 	require.NoError(t, q.raw.Read(q.look))
 	require.EqualValues(t, 1, near.ArrivedAfter(), "its sender has left, and the network may have held it")
 }
+
+func TestAPortThatIsNeverEmptyMarksItsLaterConnections(t *testing.T) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	port, err := NewPort(listener, 1)
+	require.NoError(t, err)
+	defer func() { _ = port.Close() }()
+	waiting := uint64(0)
+	connect := func() {
+		far, err := net.Dial("tcp", port.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = far.Close() })
+		for queued := waiting; waiting == queued; { // The port's side of the handshake may end later.
+			require.NoError(t, port.queue.raw.Control(func(fd uintptr) { waiting, _ = backlog(fd) }))
+		}
+	}
+
+	want := []uint64{1, 1, 2, 4, 4}
+	for i, mark := range want {
+		for earlier := want[max(i-1, 0)]; earlier < mark; earlier++ {
+			port.Mark(earlier + 1)
+		}
+		connect()
+	}
+	var got []uint64
+	for range want {
+		conn, err := port.Accept()
+		require.NoError(t, err)
+		require.NoError(t, conn.Close())
+		got = append(got, port.queue.taken.Load())
+	}
+	require.Equal(t, want, got)
+}
