@@ -102,12 +102,18 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 		"Do not reboot %s until the missing nodes are back or rebuilt, since shards would then stop until those return. "+
 			"Restarting `shardline serve` alone stops them only while it is down.")
 	if (leaderless > 0 || catalogDown) && disputed < 0 {
-		each(func(m surveyed) bool { return m.condition != nil && m.Unvouched > 0 && m.Older == 0 },
+		isRebooted := func(m surveyed) bool { return m.condition != nil && m.Unvouched > 0 && m.Older == 0 }
+		isOlder := func(m surveyed) bool { return m.condition != nil && m.Older > 0 }
+		each(isRebooted,
 			"Waiting after a reboot to check its disk against the other replicas: %s. Start the missing nodes; "+
 				"if they are gone for good and this disk was not restored from a copy, run `shardline node vouch ADDR` for each node named here.")
-		each(func(m surveyed) bool { return m.condition != nil && m.Older > 0 },
+		each(isOlder,
 			"Its data folder is damaged or out of date, and may lack confirmed writes: %s. Start the missing nodes, which have them, "+
 				"and keep their disks. If those are gone for good, only a backup has what this node lacks.")
+		if slices.ContainsFunc(members, isRebooted) {
+			each(isOlder, "If shards still wait after you have vouched for each of the rebooted nodes, the longest log may be on %s, "+
+				"which cannot lead. Stop it, vouch for the others again, and then start it.")
+		}
 	}
 	each(func(m surveyed) bool { return m.condition != nil && m.Damaged > 0 },
 		"Found damaged data, and copies those shards from the other replicas: %s. Check its disk, and that all of its folder is mounted. "+

@@ -13,6 +13,8 @@ import (
 type nemesis struct {
 	// cutPower is set once a machine has lost power, other than to have its disk harmed.
 	cutPower bool
+	// vouches counts the times that the operator has vouched for all sound disks.
+	vouches int
 	// active counts the faults that have not been undone.
 	active int
 	// lost are the servers whose disks were harmed. The promises allow a minority of the

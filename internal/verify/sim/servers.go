@@ -276,17 +276,33 @@ func (s *simulation) followAdvice(t *world.Task, status *admin.Status) {
 		}
 	}
 	if s.nemesis.cutPower && strings.Contains(strings.Join(status.Advice, ""), "node vouch") {
-		s.counts["vouches"]++
-		for _, v := range s.servers {
-			if !v.lost() || !v.mayBeOlder {
-				v.ask(t, admin.VouchNode, nil, nil)
-			}
-		}
+		s.vouch(t, strings.Join(status.Advice, ""))
 	}
 	for _, listed := range status.Nodes {
 		if slices.ContainsFunc(s.nemesis.lost, func(v *server) bool { return slices.Contains(v.formerAddrs, listed.Addr) }) {
 			s.removedIDs = append(s.removedIDs, listed.ID)
 			world.Pick(s.World, s.members()...).ask(t, admin.RemoveNode, admin.NodeRef{Addr: listed.Addr}, nil)
+		}
+	}
+}
+
+// vouch gives the operator's word for the sound disks. Once that has twice been in vain, it first stops the nodes that the advice names.
+func (s *simulation) vouch(t *world.Task, advice string) {
+	s.counts["vouches"]++
+	s.nemesis.vouches++
+	_, named, _ := strings.Cut(advice, "the longest log may be on ")
+	named, _, _ = strings.Cut(named, "which cannot lead")
+	for _, v := range s.nemesis.lost {
+		if s.nemesis.vouches > 2 && strings.Contains(named, v.Addr()) {
+			s.counts["old disks stopped for a vouch"]++
+			v.Kill()
+			defer v.start()
+			t.Sleep(time.Second, time.Second)
+		}
+	}
+	for _, v := range s.servers {
+		if !v.lost() || !v.mayBeOlder {
+			v.ask(t, admin.VouchNode, nil, nil)
 		}
 	}
 }
