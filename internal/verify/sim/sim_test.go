@@ -93,12 +93,33 @@ func playSeeds(t *testing.T, run func(uint64, io.Writer) (sim.Report, error), ra
 		require.NoError(t, err)
 		return
 	}
+	var wanted []string
+	if threshold.RestlessSpans && *seeds >= 6 {
+		wanted = append(wanted, "bags widened", "parts closed", "entries beside tuples in a part")
+	}
+	if *seeds >= 60 {
+		wanted = append(wanted, rareEvents...)
+	}
+	// Any change to the core gives each seed another story. So further seeds, which must pass too, are played while an event is missing.
+	const mostRounds = 20
+	var played uint64
+	total := sim.Report{Counts: map[string]int{}}
+	for ; played < mostRounds**seeds && (played == 0 || len(wanted) > 0 && !t.Failed()); played += *seeds {
+		playRound(t, run, *first+played, &total)
+		wanted = slices.DeleteFunc(wanted, func(event string) bool { return total.Counts[event] > 0 })
+	}
+	t.Logf("%d seeds, %v of simulated time", played, total.Time.Round(time.Second))
+	for _, name := range slices.Sorted(maps.Keys(total.Counts)) {
+		t.Logf("%10d %s", total.Counts[name], name)
+	}
+	require.Empty(t, wanted, "no run reached these")
+}
+
+func playRound(t *testing.T, run func(uint64, io.Writer) (sim.Report, error), from uint64, total *sim.Report) {
 	var mu sync.Mutex
-	var simulated time.Duration
-	counts := map[string]int{}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := *first; seed < *first+*seeds; seed++ {
+	for seed := from; seed < from+*seeds; seed++ {
 		group.Go(func() error {
 			report, err := run(seed, nil)
 			if err != nil {
@@ -106,28 +127,14 @@ func playSeeds(t *testing.T, run func(uint64, io.Writer) (sim.Report, error), ra
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			simulated += report.Time
+			total.Time += report.Time
 			for name, count := range report.Counts {
-				counts[name] += count
+				total.Counts[name] += count
 			}
 			return nil
 		})
 	}
 	require.NoError(t, group.Wait())
-	t.Logf("%d seeds, %v of simulated time", *seeds, simulated.Round(time.Second))
-	for _, name := range slices.Sorted(maps.Keys(counts)) {
-		t.Logf("%10d %s", counts[name], name)
-	}
-	if threshold.RestlessSpans && *seeds >= 6 {
-		for _, usual := range []string{"bags widened", "parts closed", "entries beside tuples in a part"} {
-			require.Positive(t, counts[usual], "no run reached: %s", usual)
-		}
-	}
-	if *seeds >= 60 {
-		for _, rare := range rareEvents {
-			require.Positive(t, counts[rare], "no run reached: %s", rare)
-		}
-	}
 }
 
 func TestReplayIsExact(t *testing.T) {
