@@ -410,14 +410,15 @@ def test_on_finish_hears_of_stored_and_lost_results(space, proxy, behind_proxy):
 def test_on_finish_is_silent_about_a_run_that_has_passed_its_maximum_age(space, tmp_path):
     def dock(job):
         if job.tuple[1] == 1 and not job.failures:
-            signal.signal(signal.SIGTERM, signal.SIG_IGN)
-            time.sleep(1.3)
+            stops = []
+            signal.signal(signal.SIGTERM, lambda *_: stops.append(True))
+            eventually(lambda: stops)
         job.out("result", job.tuple[1], job.failures)
         (tmp_path / f"returned {job.tuple[1]} {job.failures}").touch()
 
     heard = []
     load(space, 2)
-    space.work(dock, "job", int, max_age=1, on_finish=heard.append, until_done=True)
+    space.work(dock, "job", int, max_age=4, on_finish=heard.append, until_done=True)
     assert (tmp_path / "returned 1 0").exists()
     stored = [("result", 0, 0), ("result", 1, 1)]
     assert [(each.results, each.error) for each in heard] == [([each], None) for each in stored]
