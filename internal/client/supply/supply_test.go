@@ -98,7 +98,7 @@ func TestATailInABusyClusterGathersAllResultsButTheLast(t *testing.T) {
 	m := newMachine(192, 10*time.Second, 10*ms)
 	m.run(time.Minute)
 	m.roundTrip = 60 * ms
-	m.run(3 * time.Second)
+	require.LessOrEqual(t, m.run(3*time.Second).longestUnsent, 875*ms, "only the tail has the longer period")
 	m.free = 0
 	m.run(2 * time.Second)
 	tail := m.run(5 * time.Second)
@@ -108,6 +108,18 @@ func TestATailInABusyClusterGathersAllResultsButTheLast(t *testing.T) {
 		m.run(ms)
 	}
 	require.Empty(t, m.gathered)
+}
+
+func TestATailOfShortJobsInABusyClusterGathersForAPartOfTheirLength(t *testing.T) {
+	const length = 2 * time.Second
+	m := newMachine(64, length, 10*ms)
+	m.run(time.Minute)
+	m.roundTrip = 60 * ms
+	m.run(3 * time.Second)
+	m.free = 0
+	tail := m.run(time.Minute)
+	require.Len(t, m.idleSince, 64)
+	require.LessOrEqual(t, tail.longestUnsent, 875*ms)
 }
 
 func TestAMachineThatGetsNothingAheadStaysOnItsShard(t *testing.T) {

@@ -54,6 +54,8 @@ func backupsToABucket(t *testing.T, store *s3test.Server) {
 	b.ok("restore", b.folder+"/monday", "--data", "data")
 	b.proxy.Heal()
 
+	killAtTheIndex(b)
+
 	// A drain that the backup has caught between its takes and its commit goes on in the restored cluster.
 	arrived, release := b.holdAt(isUploadOfPart)
 	drain := b.start(b.drain()...)
@@ -73,6 +75,26 @@ func backupsToABucket(t *testing.T, store *s3test.Server) {
 	b.fails(2, "damaged", "backup", "--verify", b.folder+"/monday")
 	store.Remove(t, b.folder+"/monday/"+instant+"/shard-0001")
 	b.fails(2, "damaged", "restore", b.folder+"/monday", "--data", "other")
+}
+
+// A first backup that lacks only its index is whole, and the next one keeps it.
+func killAtTheIndex(b bucketShell) {
+	folder := b.folder + "/unlisted"
+	arrived, release := b.holdAt(isWriteOf("backup.json"))
+	backup := b.start("backup", folder)
+	b.await(arrived)
+	backup.kill()
+	release(s3test.Drop)
+	first := b.store.List(b.T, folder)
+	instant := path.Dir(first[0])
+	require.Equal(b, []string{instant + "/instant.json", instant + "/shard-0000", instant + "/shard-0001"}, first)
+	b.ok("backup", "--verify", folder)
+	b.sameLines(exported(0, 1000), b.ok("export", jobs, b.restore(folder)))
+
+	b.ok("backup", folder)
+	require.Subset(b, b.store.List(b.T, folder), append(first, "backup.json"))
+	require.Contains(b, b.store.Get(b.T, folder+"/backup.json"), instant)
+	b.ok("backup", "--verify", folder)
 }
 
 // restore starts a cluster from a backup, and returns the flag that reaches it.

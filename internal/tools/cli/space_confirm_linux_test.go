@@ -63,9 +63,27 @@ func TestATerminalIsAskedBeforeTuplesAreDeleted(t *testing.T) {
 			p.exits(2)
 			s.prints("weights", "value", "get", ref)
 		},
+		"an empty space": func(s *shell) {
+			for _, c := range []struct {
+				answer   string
+				exitCode int
+			}{{"n\n", 2}, {"y\n", 0}} {
+				s.prints("0", "count", "(?, ?)")
+				p, user := s.startOnTerminal("space", "drop", s.space)
+				question, err := bufio.NewReader(user).ReadString(']')
+				require.NoError(s, err)
+				require.Equal(s, fmt.Sprintf("Delete any large values in the space %q? [y/N]", s.space), question)
+				_, err = user.WriteString(c.answer)
+				require.NoError(s, err)
+				p.exits(c.exitCode)
+			}
+			s.fails(2, s.space, "count", "(?, ?)")
+		},
 		"not with --yes": func(s *shell) {
 			s.ok("out", `("job", 1)`)
 			p, _ := s.startOnTerminal("space", "empty", s.space, "--yes")
+			p.exits(0)
+			p, _ = s.startOnTerminal("space", "drop", s.space, "--yes")
 			p.exits(0)
 		},
 	})

@@ -39,7 +39,7 @@ func init() {
 		harmed := f.harmed(four)
 		before := mentionsOfDamage(harmed...)
 		f.launch(four...)
-		f.sleep(2000, 4000)
+		f.requireWait()
 		for _, n := range four {
 			code, _ := f.cli(time.Minute, "node", "vouch", n.addr)
 			say("vouch: exit %d", code)
@@ -54,6 +54,15 @@ func init() {
 		f.launch(f.few[0])
 		f.repairTo(f.all, 5)
 		f.setReplicas(f.Replicas, 0)
+	}
+}
+
+// requireWait checks that four replicas of five serve nothing until they are vouched for. Release 0.6 went on after 30 s.
+func (f *Fault) requireWait() {
+	if len(f.all) > 5 { // Some shards may have all their replicas back.
+		f.sleep(2000, 4000)
+	} else if code, out := f.cli(time.Minute, "rdp", `("four-return")`, "--timeout", "40s"); code != 3 {
+		f.violate("nothing-lost", "four rebooted replicas of five did not wait to be vouched for: exit %d: %s", code, out)
 	}
 }
 

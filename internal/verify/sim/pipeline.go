@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ type pipeline struct {
 	lastReply, lastClaim time.Duration
 	// longestJob and slowestReply bound the means that the planner has measured.
 	longestJob, slowestReply time.Duration
+	// recentReply bounds the planner's latency, and queuedAt is when it last showed a busy cluster, or 0.
+	recentReply, quickestReply, queuedAt time.Duration
 
 	waiting []*idleSlot
 	// suspects counts the slots whose jobs run alone or wait to.
@@ -179,21 +182,35 @@ func (p *pipeline) Send(ask supply.Ask) {
 // longestGathering is the limit in docs/internals/worker-loop.md on how long a batch's first finish waits for others.
 func (p *pipeline) longestGathering(b *loopBatch) time.Duration {
 	period := min(p.longestJob/4, 700*time.Millisecond)
-	if wasBesideClaim := p.claims > 0 || p.lastClaim >= b.opened; p.wasRenewed || wasBesideClaim && p.planner.Slots > 1 {
+	wasBesideClaim, wasBusy := p.claims > 0 || p.lastClaim >= b.opened, p.isBusy() || p.queuedAt >= b.opened
+	if p.wasRenewed || wasBesideClaim && wasBusy && p.planner.Slots > 1 {
 		period = min(p.longestJob/4, loopLease)
 	}
 	limit := max(period+period/4, 40*time.Millisecond)
 	if p.isOver() {
 		limit = max(limit, 100*time.Millisecond)
 	}
-	switch wasBehindRequest := p.unsettled > len(p.open) || p.lastReply > b.opened; {
-	case !wasBehindRequest:
-		return limit
-	case p.planner.Slots == 1:
-		return min(limit+2*p.slowestReply, 5*time.Second)
-	default:
-		return limit + max(2*p.slowestReply, min(p.longestJob/2, 5*time.Second), 2*b.silence)
+	behind := max(2*p.slowestReply, min(p.longestJob/2, 5*time.Second), 2*b.silence)
+	if p.planner.Slots == 1 {
+		behind = min(2*p.slowestReply, 5*time.Second-limit)
 	}
+	if isAnswered := p.unsettled == len(p.open); isAnswered { // The excuse has ended with the last reply.
+		behind = min(behind, max(p.lastReply-b.opened, 0))
+	}
+	return limit + behind
+}
+
+// isBusy reports whether replies have lately been over 20 ms slower than twice the quickest.
+func (p *pipeline) isBusy() bool {
+	return p.recentReply > min(20*time.Millisecond+2*p.quickestReply, 500*time.Millisecond)
+}
+
+func (p *pipeline) noteReply(took time.Duration) {
+	if p.lastReply = p.sc.s.Now(); p.isBusy() {
+		p.queuedAt = p.lastReply
+	}
+	p.slowestReply, p.quickestReply = max(p.slowestReply, took), min(cmp.Or(p.quickestReply, took), took)
+	p.recentReply = max(took, p.recentReply-(p.recentReply-took)/8)
 }
 
 func (p *pipeline) Ask(ask supply.Ask) { p.send(p.begin(p.shard), ask) }
@@ -225,7 +242,7 @@ func (p *pipeline) send(b *loopBatch, ask supply.Ask) {
 		if ask.Jobs > 0 {
 			p.asked = 0
 		}
-		p.lastReply, p.slowestReply = s.Now(), max(p.slowestReply, s.Now()-sentAt)
+		p.noteReply(s.Now() - sentAt)
 		p.conclude(b, reply, &before)
 		heard := supply.Reply{
 			Ask: ask, Granted: len(reply.Claims), IsRenewed: reply.Renewed, IsDiverted: reply.Hint != nil && len(b.jobs) > 0, Took: s.Now() - sentAt,
