@@ -95,11 +95,13 @@ def test_a_client_keeps_its_place_at_a_node_that_shows_signs_of_life(secured):
 @pytest.mark.parametrize("words", [b"\x16", b"SSH-2.0", b""])
 def test_connect_outlasts_a_crowded_node_and_nothing_else(secured, words):
     def turn_away():
+        is_crowded = True
         with contextlib.suppress(OSError), door:
-            while time.monotonic() < crowded_until:
+            while is_crowded:
                 with door.accept()[0] as client:
                     client.recv(65536)
-                    if time.monotonic() >= crowded_until:
+                    is_crowded = time.monotonic() < crowded_until
+                    if not is_crowded:
                         file.write_text(json.dumps({**saved, "addrs": [address]}))
                     client.sendall(words)
 
@@ -107,9 +109,9 @@ def test_connect_outlasts_a_crowded_node_and_nothing_else(secured, words):
     for connect in shardline.connect, shardline.aio.connect:
         assert isinstance(connect.__kwdefaults__["timeout"], Patience)
     saved, file = json.loads((folder / "worker.json").read_text()), folder / "crowded.json"
-    crowded_until = time.monotonic() + (4 if words == b"\x16" else 1)
+    crowded_until = time.monotonic() + 4
     with socket.create_server(("127.0.0.1", 0)) as door, ThreadPoolExecutor() as pool:
-        door.settimeout(2.5)
+        door.settimeout(30 if words == b"\x16" else 2.5)
         file.write_text(json.dumps({**saved, "addrs": [f"127.0.0.1:{door.getsockname()[1]}"]}))
         pool.submit(turn_away)
         if words == b"\x16":

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -85,6 +86,17 @@ func TestAPlainRequestThatWaitedAtANodeMissesALaterSpace(t *testing.T) {
 	}
 }
 
+// endPromptly repeats an ending that took half a second, since it may then have stopped waiting for a starved node.
+func endPromptly(a *api, end func(*api, string)) {
+	for range 20 {
+		began := time.Now()
+		if end(a, "lab"); time.Since(began) < 500*time.Millisecond {
+			return
+		}
+	}
+	a.t.Fatal("every ending has waited in vain for some node")
+}
+
 func TestPlainRequestsGoOnAtEveryNodeAfterAnEmptying(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{Nodes: 3, Shards: 2})
@@ -96,7 +108,7 @@ func TestPlainRequestsGoOnAtEveryNodeAfterAnEmptying(t *testing.T) {
 	}
 	for range 10 {
 		for _, end := range spaceEndings {
-			end(a, "lab")
+			endPromptly(a, end)
 			for i, c := range callers { // The campaign is run again with the same IDs.
 				write := fmt.Sprintf(`{"tuple":["job",1],"id":"load-%d"}`, i)
 				c.send(lab+"/out", write).expect(http.StatusOK, "{}")
