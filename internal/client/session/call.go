@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
@@ -415,15 +416,16 @@ func (s *Session) awaitOutcome(c *call, cause error) (ended bool) {
 func TimedOut(cause error) error {
 	switch {
 	case cause == context.DeadlineExceeded: //nolint:errorlint // A wrapped one has words of its own.
-		return errPastDeadline
+		return errPastDeadline()
 	case errors.Is(cause, context.Canceled) || errors.Is(cause, context.DeadlineExceeded):
 		return timedOutBy(cause)
 	}
 	return cause
 }
 
-// errPastDeadline is made once, since in an overload most calls may end with it.
-var errPastDeadline = timedOutBy(context.DeadlineExceeded)
+// errPastDeadline is made once, since in an overload most calls may end with it. It waits for its first use,
+// because Go cannot see that its words need contextWords.
+var errPastDeadline = sync.OnceValue(func() error { return timedOutBy(context.DeadlineExceeded) })
 
 func timedOutBy(cause error) error {
 	return fmt.Errorf("%w: %w", errcode.New(errcode.Timeout, errcode.TimedOutAtClient), plainly{cause})

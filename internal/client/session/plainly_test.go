@@ -15,3 +15,8 @@ func TestTheEndOfAContextIsWordedPlainlyAndStillMatches(t *testing.T) {
 		}
 	}
 }
+
+func TestATimeOutIsWordedPlainly(t *testing.T) {
+	require.EqualError(t, TimedOut(context.DeadlineExceeded), "timed out with nothing changed: the time limit was reached")
+	require.EqualError(t, TimedOut(context.Canceled), "timed out with nothing changed: the call was cancelled")
+}

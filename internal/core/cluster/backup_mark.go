@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -30,6 +31,18 @@ func (c *Cluster) checkBackupMark(setting admin.Setting) *errcode.Error {
 		return errcode.New(errcode.Version, "the cluster has version %d; take the backup with a newer program", c.version())
 	}
 	return nil
+}
+
+// lateBackupAdvice speaks once continuous backups have missed a few of their turns.
+func (c *Cluster) lateBackupAdvice() []string {
+	const turns, leastAge = 3, 15 * time.Second
+	mark := c.View().Backups().BackupMark
+	age := min(c.env.Wall().Sub(mark.Taken), c.env.Wall().Sub(mark.Since))
+	if !mark.IsContinuous() || age <= max(turns*mark.Every, leastAge) {
+		return nil
+	}
+	return []string{fmt.Sprintf("Continuous backups are due every %v, but none has been stored for %v, and drains wait for the next. "+
+		"Check that `shardline backup --every` is running, or end them with `shardline backup --stop`.", mark.Every, age.Round(time.Second))}
 }
 
 // backupAdvice speaks once no node that answers holds the version back.

@@ -227,7 +227,7 @@ func (c *Cluster) describe(conditions map[NodeID]*condition) *admin.Status {
 		}
 		status.Nodes = append(status.Nodes, node)
 	}
-	status.Shards, status.Advice = groups[:c.state.Shards], append(advise(c.state, members, groups), c.backupAdvice(members)...)
+	status.Shards, status.Advice = groups[:c.state.Shards], slices.Concat(advise(c.state, members, groups), c.backupAdvice(members), c.lateBackupAdvice())
 	if why := c.halted(); why != nil { // It hears nobody, so the other advice would mislead.
 		status.Advice = []string{c.me.Addr + " serves nothing and sees no other node, because " + why.Message + "."}
 	}

@@ -55,6 +55,9 @@ type Saved struct {
 	Sum uint32 `msg:"c,omitempty"`
 	// HasAdvanced says that a save under the present claim has changed the state.
 	HasAdvanced bool `msg:"a,omitempty"`
+	// Repeats counts the job's saves that had the bytes of the one before. If this is one, ChangedAt is the stamp of the last that was not.
+	Repeats   uint64 `msg:"e,omitempty"`
+	ChangedAt uint64 `msg:"t,omitempty"`
 }
 
 // IsPut reports whether the state is a large value.

@@ -165,8 +165,8 @@ func (z *Save) Msgsize() (s int) {
 func (z *Saved) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(16)
-	var zb0001Mask uint16 /* 16 bits */
+	zb0001Len := uint32(18)
+	var zb0001Mask uint32 /* 18 bits */
 	_ = zb0001Mask
 	if z.Size == 0 {
 		zb0001Len--
@@ -227,6 +227,14 @@ func (z *Saved) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.HasAdvanced == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000
+	}
+	if z.Repeats == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10000
+	}
+	if z.ChangedAt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -310,6 +318,16 @@ func (z *Saved) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "a"
 			o = append(o, 0xa1, 0x61)
 			o = msgp.AppendBool(o, z.HasAdvanced)
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "e"
+			o = append(o, 0xa1, 0x65)
+			o = msgp.AppendUint64(o, z.Repeats)
+		}
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "t"
+			o = append(o, 0xa1, 0x74)
+			o = msgp.AppendUint64(o, z.ChangedAt)
 		}
 	}
 	return
@@ -433,6 +451,18 @@ func (z *Saved) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HasAdvanced")
 				return
 			}
+		case "e":
+			z.Repeats, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Repeats")
+				return
+			}
+		case "t":
+			z.ChangedAt, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ChangedAt")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -447,6 +477,6 @@ func (z *Saved) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Saved) Msgsize() (s int) {
-	s = 3 + 7 + msgp.Uint64Size + 5 + msgp.Uint64Size + 7 + msgp.Uint64Size + 6 + msgp.Uint64Size + 5 + msgp.BytesPrefixSize + len(z.Hash) + 4 + msgp.StringPrefixSize + len(z.Tag) + 8 + msgp.Uint8Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint32Size + 2 + msgp.Uint32Size + 2 + msgp.BoolSize
+	s = 3 + 7 + msgp.Uint64Size + 5 + msgp.Uint64Size + 7 + msgp.Uint64Size + 6 + msgp.Uint64Size + 5 + msgp.BytesPrefixSize + len(z.Hash) + 4 + msgp.StringPrefixSize + len(z.Tag) + 8 + msgp.Uint8Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint32Size + 2 + msgp.Uint32Size + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
 	return
 }

@@ -1,10 +1,12 @@
 package dashboard_test
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"fmt"
 	"os/exec"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -170,6 +172,45 @@ func TestLongJobsThatSaveAreToldFromHungOnes(t *testing.T) {
 	require.Zero(t, p.count(".campaign .warn"))
 	stopSaving()
 	p.showsText(".campaign .warn", "nothing has finished for 10 min")
+}
+
+func TestJobsThatSaveTheSameBytesAgainLookHung(t *testing.T) {
+	p, client, cluster := start(t, 1, 4)
+	writeJobs(t, client, "job", 10)
+	startWorker(t, cluster, func(ctx context.Context, _ tuple) error {
+		for ctx.Err() == nil {
+			_ = shardline.ClaimOf(ctx).SaveAndWait(ctx, []byte("step 1")) // The page shows whether it was stored.
+			time.Sleep(200 * time.Millisecond)
+		}
+		return ctx.Err()
+	}, shardline.WithSlots(2))
+	p.shows(".overdue", `Last save Second copy \("job", \d\) .* m?s ago –`)
+	p.skip(client, 600)
+	p.showsText(".campaign .warn", "nothing has finished for 10 min")
+}
+
+func TestSlotsThatWaitForDelayedJobsAreToldSo(t *testing.T) {
+	p, client, cluster := start(t, 1, 4)
+	writeJobs(t, client, "job", 1)
+	require.NoError(t, client.OutMany(t.Context(), []tuple{{"job", 1}, {"job", 2}}, shardline.WithDelay(time.Hour)))
+	startWorker(t, cluster, hang, shardline.WithSlots(16))
+	awaitLoss(t, cluster, 30)
+	require.Contains(t, statusText(t, cluster), "most of the jobs that are left are delayed")
+	p.showsText(".bill", "Waiting for the last jobs Most of the jobs that are left are delayed")
+}
+
+func TestContinuousBackupsThatHaveStoppedAreShown(t *testing.T) {
+	p, _, cluster := start(t, 1, 4)
+	backups := command(t, cluster, "backup", filepath.Join(t.TempDir(), "backups"), "--every", "1s")
+	report, err := backups.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, backups.Start())
+	_, err = bufio.NewReader(report).ReadString('\n')
+	require.NoError(t, err)
+	require.NoError(t, backups.Process.Kill())
+	require.Error(t, backups.Wait())
+	p.showsText("#notices", "drains wait for the next")
+	require.Contains(t, statusText(t, cluster), "drains wait for the next")
 }
 
 func TestASecondCopyIsShownBesideItsJob(t *testing.T) {

@@ -42,7 +42,7 @@ func (r *statusReport) billsText() (sections []string) {
 			paid += " or more"
 			note = "\nOnly worker loops of release 0.6 or later are billed. Others have finished jobs too, as over HTTP or with Python's jobs."
 		}
-		holds += r.heldBackText(s)
+		holds += r.heldBackText(s) + r.delaysText(s)
 		inProgress := 100 * s.Bill.InProgressSeconds / s.Bill.PaidSeconds
 		rows = append(rows, fmt.Sprintf("%s\t%s\t%.1f%%\t%.1f%%\t%s", s.Name, paid, inProgress, s.Bill.LostPercent, causesText(s.Bill)))
 	}
@@ -70,6 +70,16 @@ func (r *statusReport) heldBackText(space spaceReport) string {
 		cause = "a rate of " + rateText(r.Bags[i].Rate)
 	}
 	return fmt.Sprintf("\nIn the space %q, %s holds jobs back. The slots that wait for them count as idle.", space.Name, cause)
+}
+
+// delaysText says when the wait for a space's last jobs is really one for delayed jobs.
+func (r *statusReport) delaysText(space spaceReport) string {
+	if space.Bill.LostByCause["end"] == 0 || !slices.ContainsFunc(r.Bags, func(bag bagReport) bool {
+		return bag.Space == space.Name && bag.Waiting == 0 && bag.Delayed > bag.Claimed-bag.Delayed
+	}) {
+		return ""
+	}
+	return fmt.Sprintf("\nIn the space %q, most of the jobs that are left are delayed, and idle slots wait for those.", space.Name)
 }
 
 // causesText lists the causes that show in one decimal, largest first.

@@ -64,6 +64,7 @@ func (m *Machine) storeSave(space uint64, save *command.Save, outcome *command.O
 		refusal = command.SaveKeepsTooMany
 	default:
 		state := saves.State{Inline: save.State, Serial: save.Serial, RanMillis: save.RanMillis, Stamp: m.Stamp, Tag: claim.Lease().Tag}
+		state.CountsRepeats = m.Version() >= wire.Version7
 		if put != nil {
 			state.Value = new(m.storeForSave(put))
 		}

@@ -12,6 +12,7 @@ package saves
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"hash/crc32"
 	"math"
@@ -72,6 +73,8 @@ type State struct {
 
 	Serial, RanMillis, Stamp uint64
 	Tag                      string
+	// CountsRepeats is set from cluster version 7 on.
+	CountsRepeats bool
 }
 
 // Replace stores a job's next state in the place of its last, which may be nil, and describes it in next.
@@ -80,7 +83,7 @@ func (b *Book) Replace(space uint64, last, next *wire.Saved, state *State) {
 	if last == nil {
 		next.ID = b.shard.NewSerial()
 	} else {
-		next.ID, next.Number, next.Kept = last.ID, last.Number+1, last.Kept
+		next.ID, next.Number, next.Kept, next.Repeats = last.ID, last.Number+1, last.Kept, last.Repeats
 	}
 	var record []byte
 	if v := state.Value; v != nil {
@@ -89,7 +92,11 @@ func (b *Book) Replace(space uint64, last, next *wire.Saved, state *State) {
 	} else {
 		record, next.Sum = wire.PieceTuple(state.Inline), crc32.ChecksumIEEE(state.Inline)
 	}
-	next.HasAdvanced = last == nil || last.HasAdvanced || last.Size != next.Size || last.Sum != next.Sum || !bytes.Equal(last.Hash, next.Hash)
+	isRepeat := last != nil && last.Size == next.Size && last.Sum == next.Sum && bytes.Equal(last.Hash, next.Hash)
+	next.HasAdvanced = !isRepeat || last.HasAdvanced
+	if isRepeat && state.CountsRepeats {
+		next.Repeats, next.ChangedAt = last.Repeats+1, cmp.Or(last.ChangedAt, last.Stamp)
+	}
 	if last != nil {
 		b.shard.DeleteValues(b.freeState(space, last))
 	}

@@ -29,9 +29,15 @@ function heldBack(space, bags) {
   return bag && `${bag.paused ? "A pause" : `A rate of ${startRate(bag.rate)}`} holds jobs back. Lift it, or run fewer workers.`;
 }
 
-function causeRow([name, percent], hold) {
+// Says when the wait for a space's last jobs is really one for delayed jobs.
+function delays(space, bags) {
+  const isDelayed = (bag) => bag.space === space && bag.waiting === 0 && bag.delayed > bag.claimed;
+  return bags.some(isDelayed) && "Most of the jobs that are left are delayed. Run fewer workers until they are due.";
+}
+
+function causeRow([name, percent], remedies) {
   const [title, remedy] = CAUSES[name] ?? [name, ""];
-  return html("li", {}, html("b", {}, asPercent(percent)), html("span", {}, title), quiet((name === "idle" && hold) || remedy));
+  return html("li", {}, html("b", {}, asPercent(percent)), html("span", {}, title), quiet(remedies[name] || remedy));
 }
 
 function card(bill, bags) {
@@ -44,7 +50,7 @@ function card(bill, bags) {
       figure("Paid", slotTime(bill.paid_s) + (bill.partial ? " or more" : ""), "paid"), figure("Useful", share(bill.useful_s), "done"),
       figure("In progress", share(bill.in_progress_s), "claimed"), figure("Lost", share(lost), "parked")),
     progressBar([["done", bill.useful_s], ["claimed", bill.in_progress_s], ["parked", lost]], "Paid time"),
-    html("ul", {}, causes.map((cause) => causeRow(cause, heldBack(bill.space, bags)))),
+    html("ul", {}, causes.map((cause) => causeRow(cause, { idle: heldBack(bill.space, bags), end: delays(bill.space, bags) }))),
     bill.partial && quiet("Only worker loops of release 0.6 or later are billed. Others have finished jobs too, as over HTTP or with Python's `jobs`."),
     bill.advice && notice("warn", bill.advice));
 }

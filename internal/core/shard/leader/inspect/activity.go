@@ -35,10 +35,15 @@ func (l *Leader) inspectActivity(bags []admin.Bag, looksAtClaims bool) (report [
 	return report
 }
 
-// keepsSaving reports whether a job's last save is at most a few of its usual gaps old.
+// keepsSaving reports whether the last change of a job's state is at most a few of its usual gaps old.
 func keepsSaving(saved *wire.Saved, now uint64) bool {
 	const gaps, leastMillis = 4, 10_000
-	return saved != nil && now-min(now, saved.Stamp) <= max(gaps*(saved.RanMillis/max(saved.Number, 1)), leastMillis)
+	if saved == nil {
+		return false
+	}
+	changedAt := cmp.Or(saved.ChangedAt, saved.Stamp)
+	ranMillis := saved.RanMillis - min(saved.RanMillis, saved.Stamp-changedAt)
+	return now-min(now, changedAt) <= max(gaps*(ranMillis/max(saved.Number-saved.Repeats, 1)), leastMillis)
 }
 
 // inspectClaims returns how many of them keep saving.
