@@ -25,6 +25,8 @@ type Best struct {
 	every, wanted Interval
 	bytes         int
 	offered       uint64
+	// worst is the rank of the worst tuple that is kept.
+	worst Ordinal
 }
 
 // NewBest returns an empty Best for a field of this kind.
@@ -34,6 +36,9 @@ func NewBest(r Ranking, kind Kind) *Best {
 
 // Wanted returns the values that could still be among the best. It only narrows, and never has NaN.
 func (b *Best) Wanted() Interval { return b.wanted }
+
+// Rivals reports whether a tuple with this value may be among the best, now or later. It also holds after Batch.
+func (b *Best) Rivals(value Ordinal) bool { return b.wanted.Has(value) || b.Rank(value) <= b.worst }
 
 // negativeZero is the ordinal just below that of 0.0. No float has it, and as a bound it would be read back as 0.0.
 const negativeZero = Ordinal(signBit - 1)
@@ -99,7 +104,8 @@ func (b *Best) Offer(t []byte) bool {
 	for b.bytes-len(b.kept[0].tuple) > limits.TopBytes {
 		b.bytes -= len(heap.Pop(&b.kept).(ranked).tuple)
 	}
-	switch worst := b.Rank(b.kept[0].rank); {
+	b.worst = b.kept[0].rank
+	switch worst := b.Rank(b.worst); {
 	case !b.IsFull():
 	case b.Lowest:
 		b.wanted = b.wanted.Below(worst)

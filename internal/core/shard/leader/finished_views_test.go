@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/scanview"
 	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
@@ -46,6 +47,22 @@ func TestFewFinishedScansOfABagGetCopies(t *testing.T) {
 		require.EqualValues(t, 10, s.do(latest).Outcome.Count)
 		require.EqualValues(t, 10, s.do(other).Outcome.Count, "another bag's scans have pushed it out")
 	}
+}
+
+func TestALastPageCanBeAskedForAgainBehindManyLaterScans(t *testing.T) {
+	s := newSteered(t, 1, 30)
+	s.host.MemoryBytes = 256 << 20
+	pattern := encode("b", tuple.Int, tuple.Int)
+	first := s.scanToEnd(pattern, 20)
+	page := s.do(first).Outcome
+	for range 40 {
+		s.scanToEnd(pattern, 20)
+	}
+	s.pass(time.Minute, time.Second)
+	s.do(s.request(addOne("b", 25)))
+	require.Equal(t, page, s.do(first).Outcome)
+	s.pass(10*time.Minute, 10*time.Second)
+	require.EqualValues(t, errcode.ScanLost, s.do(first).Outcome.Code)
 }
 
 func TestInheritedViewsGiveUpTheirMemoryInOneSweep(t *testing.T) {

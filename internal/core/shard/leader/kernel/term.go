@@ -67,6 +67,9 @@ func (n *Node) WallMillis() uint64 { return uint64(max(n.Env.Wall().UnixMilli(),
 // StalledAfter is how long a wait for another shard must last before it counts as stalled.
 const StalledAfter = time.Second
 
+// RetriedWithin is how long a leader keeps the work of a long read whose caller has given up, for that caller's next try.
+const RetriedWithin = 10 * time.Second
+
 // HasStalled reports whether a wait that began at this time counts as stalled.
 func (n *Node) HasStalled(since time.Duration) bool {
 	return n.Now()-since >= StalledAfter*n.Links.View().TimeoutScale()

@@ -66,6 +66,9 @@ type group struct {
 	isAwake, isIdle, isUnsure bool
 	// isPutOff says that a step of bulk work will serve the group.
 	isPutOff bool
+	// laterSteps counts the times that a search had to go on later. After a long one, the group stays for a retry until keptUntil.
+	laterSteps int
+	keptUntil  time.Duration
 }
 
 // class is the groups whose patterns have the same types, and values and ranges in the same fields.
@@ -190,13 +193,18 @@ func (l *Leader) findGroup(space uint64, area wire.Area, encoded []byte, paused 
 
 // leave undoes a use of g. An unused group lasts until dropIdleGroups.
 func (l *Leader) leave(g *group) {
-	g.users--
+	if g.users--; g.users == 0 && g.laterSteps >= longSearchSteps {
+		g.keptUntil = l.Now() + kernel.RetriedWithin
+	}
 	if g.users == 0 && !g.isIdle {
 		g.isIdle = true
 		l.waiters.idle = append(l.waiters.idle, g)
 		l.waiters.idleBytes += groupBytes + g.text.bytes()
 	}
 }
+
+// longSearchSteps is how many later steps make a search worth keeping.
+const longSearchSteps = 3
 
 // keptGroups is how many unused groups may wait a second for their pattern to come again.
 var keptGroups = threshold.Of(4096, 2)
@@ -206,13 +214,17 @@ const groupBytes, idleShare = 1536, 16
 
 func (l *Leader) dropIdleGroups() {
 	w := &l.waiters
-	if len(w.idle) <= keptGroups && w.idleBytes*l.needs.Leaders() <= l.needs.MemoryBytes()/idleShare && l.Now() < w.dropAt {
+	hasRoom := len(w.idle) <= keptGroups && w.idleBytes*l.needs.Leaders() <= l.needs.MemoryBytes()/idleShare
+	if hasRoom && l.Now() < w.dropAt {
 		return
 	}
 	w.dropAt, w.idleBytes, w.latest = l.Now()+time.Second, 0, nil
+	kept := 0
 	for _, g := range w.idle {
-		g.isIdle = false
-		if g.users > 0 {
+		if g.isIdle = hasRoom && g.users == 0 && l.Now() < g.keptUntil; g.isIdle {
+			w.idle[kept], kept, w.idleBytes = g, kept+1, w.idleBytes+groupBytes+g.text.bytes()
+		}
+		if g.users > 0 || g.isIdle {
 			continue
 		}
 		w.all.Remove(g.place)
@@ -232,8 +244,8 @@ func (l *Leader) dropIdleGroups() {
 			delete(w.families, family)
 		}
 	}
-	clear(w.idle)
-	w.idle = w.idle[:0]
+	clear(w.idle[kept:])
+	w.idle = w.idle[:kept]
 }
 
 // matchVisitor is given a batch from a match of g on. The batch's first `skipped` tuples are no matches.
@@ -364,7 +376,7 @@ func (l *Leader) serve(g *group, budget *int) {
 }
 
 func (l *Leader) wakeAfter(g *group, r *store.Reader) {
-	switch {
+	switch g.laterSteps++; {
 	case r.Waiting():
 		r.Then(func() { l.wake(g) })
 	case l.Budget.HasSmallLeft() && !g.isPutOff:

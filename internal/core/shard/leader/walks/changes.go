@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/shard/leader/search"
 	"github.com/shardline/shardline/internal/core/store"
 )
@@ -75,68 +74,6 @@ func (l *Leader) TellInserted(bag store.BagKey, first uint64, count int) {
 func (l *Leader) TellRemoving(bag store.BagKey, span command.Span, areReplaced bool) {
 	l.observers.each(bag, func(o observer) { o.removing(bag, span, areReplaced) })
 	l.limitViews()
-}
-
-// walk is a count or a top, which stays with its leader until it ends. An election starts it again.
-type walk interface {
-	observer
-	// step does a bounded part of the work, and reports whether that was the last.
-	step() (ended bool)
-	answer() *command.Answer
-	// stop follows the last step of a walk that has had several, whether or not it has ended.
-	stop()
-}
-
-// runWalk answers c with the walk that begin makes in its turn in the queue. Only one that outlasts its first step has to observe.
-func (l *Leader) runWalk(c *kernel.Call, queue func(step func()), begin func() (walk, *pager)) {
-	c.Ticket.Await(c)
-	queue(func() {
-		w, p := begin()
-		switch s := &l.observers; {
-		case l.advanceWalk(c, w, p):
-			s.walks.wake(&p.Query)
-		case s.walks.enter(&p.Query, func() { l.runWalk(c, l.QueueSearch, begin) }):
-			s.add(w, p.Query)
-			l.continueWalk(c, w, p)
-		}
-	})
-}
-
-// advanceWalk reports whether it has answered c.
-func (l *Leader) advanceWalk(c *kernel.Call, w walk, p *pager) bool {
-	if c.Withdrawn {
-		c.Answer(command.Outcome{Status: command.Cancelled})
-		return true
-	}
-	budget := p.stepBudget
-	p.budget = budget
-	ended := w.step()
-	l.Spend(budget - p.budget)
-	if ended {
-		l.AnswerPage(c, w.answer())
-	}
-	return ended
-}
-
-func (l *Leader) continueWalk(c *kernel.Call, w walk, p *pager) {
-	step := func() {
-		if !l.advanceWalk(c, w, p) {
-			l.continueWalk(c, w, p)
-			return
-		}
-		w.stop()
-		l.observers.remove(w, p.Query)
-		l.observers.walks.leave(&p.Query)
-	}
-	reader := &p.reader
-	if p.inner != nil {
-		reader = &p.inner.reader
-	}
-	if reader.Waiting() {
-		reader.Then(func() { l.Resume(step) })
-	} else {
-		l.QueueSearch(step)
-	}
 }
 
 // eachMatchIn visits the matches among a span's tuples.

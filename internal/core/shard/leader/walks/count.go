@@ -84,6 +84,9 @@ func (n *counting) step() (ended bool) {
 	return ended
 }
 
+// isCurrent is false once the sums stand still.
+func (n *counting) isCurrent() bool { return n.claimWalk == nil }
+
 func (n *counting) stop() { n.claimWalk.Stop() }
 
 func (n *counting) countStored() (ended bool) {

@@ -19,12 +19,15 @@ type Leader struct {
 	observers  observers
 	followings followings
 	views      views
+	lastPages  lastPages
+	// paused has the walks that wait for a call, the one that had its last longest ago first.
+	paused []pausedWalk
 }
 
 // Host is what the replicas of one node share. Its zero value is ready.
 type Host struct {
-	// viewBytes is the memory of the replicas' views.
-	viewBytes atomic.Int64
+	// viewBytes is the memory of the replicas' views, and lastPageBytes that of their scans' last pages.
+	viewBytes, lastPageBytes atomic.Int64
 }
 
 // Charge counts a replica's views towards the node's bound.
@@ -48,6 +51,8 @@ func New(term *kernel.Term, host *Host, needs Needs) Leader {
 // Tick runs the timers.
 func (l *Leader) Tick() {
 	l.tickViews()
+	l.tickPauses()
+	l.dropLastPages(l.Now())
 	l.tickFollowings()
 }
 

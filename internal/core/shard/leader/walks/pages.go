@@ -48,6 +48,14 @@ func (p *pager) start(q search.Query) {
 	p.Query, p.asked, p.at, p.passed, p.ended = q, q.Pattern, search.Lead{}, true, false
 }
 
+// lastReader is the one that the last step has used.
+func (p *pager) lastReader() *store.Reader {
+	if p.inner != nil {
+		return &p.inner.reader
+	}
+	return &p.reader
+}
+
 // more moves on to the next bag if it is time to, and reports whether to look there now.
 func (p *pager) more() bool {
 	if p.until != 0 && (p.passed || p.at.From >= p.until) {

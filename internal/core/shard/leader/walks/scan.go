@@ -45,7 +45,7 @@ func (l *Leader) scan(c *kernel.Call, scan *command.Scan) {
 		if v.Replacements == at.Replacements {
 			l.readPage(c, scan, v)
 		} else {
-			c.Answer(command.Refuse(command.ErrScanLost))
+			l.answerWithoutView(c)
 		}
 	}
 	switch name := viewName(c, at.View); {
@@ -54,7 +54,7 @@ func (l *Leader) scan(c *kernel.Call, scan *command.Scan) {
 	case at.Replacements != 0 && at.Replacements == l.Machine.Replacements.Count(c.Space, c.Area, tuple.MustParsePattern(c.Pattern)):
 		l.openView(name, goOn)
 	default:
-		c.Answer(command.Refuse(command.ErrScanLost))
+		l.answerWithoutView(c)
 	}
 }
 
@@ -87,7 +87,7 @@ func (l *Leader) readPage(c *kernel.Call, scan *command.Scan, v *view) {
 		l.SpendOnPage(&p.page) // The answer may have to wait for the log, while further pages are filled.
 		switch {
 		case v != nil && v.place == nil && before != replacements():
-			c.Answer(command.Refuse(command.ErrScanLost))
+			l.answerWithoutView(c)
 		case v != nil || p.ended && before == replacements():
 			l.answerScan(c, scan, p, v)
 		default:
@@ -128,6 +128,9 @@ func (l *Leader) answerScan(c *kernel.Call, scan *command.Scan, p *scanPage, v *
 	}
 	if v != nil {
 		l.noteServed(v, scan.Cursor, &answer)
+	}
+	if len(scan.Cursor) > 0 && len(answer.Cursor) == 0 {
+		l.keepLastPage(c, answer.Outcome)
 	}
 	l.SendPage(c, &answer)
 }

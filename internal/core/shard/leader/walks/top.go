@@ -26,6 +26,9 @@ const bandGrowth = 8
 // in nearly every block. So it is read once, in order.
 const readWholeFactor = 4
 
+// mostChangesRead bounds the tuples of one change that a top reads to stay current.
+const mostChangesRead = 4096
+
 type topSearch struct {
 	*pager
 	leader *Leader
@@ -40,6 +43,10 @@ type topSearch struct {
 	// inBand is the pattern of what is wanted of band, which is narrowed. The pager's is that of wanted.
 	inBand           *tuple.Pattern
 	narrowed, wanted tuple.Interval
+	// isOutdated is set once a tuple has come or gone that a later call's answer would have to heed.
+	isOutdated bool
+	// outcome is set by the first answer, which uses best up.
+	outcome *command.Outcome
 }
 
 func (l *Leader) top(c *kernel.Call, asked *command.Top) {
@@ -60,8 +67,11 @@ func (t *topSearch) step() (ended bool) {
 }
 
 func (t *topSearch) answer() *command.Answer {
-	outcome := command.BestOutcome(t.best)
-	t.leader.Spend(offerCost * int(outcome.Count)) // for sorting them
+	if t.outcome == nil {
+		t.outcome = new(command.BestOutcome(t.best))
+		t.leader.Spend(offerCost * int(t.outcome.Count)) // for sorting them
+	}
+	outcome := *t.outcome
 	outcome.BestDiscarded = t.bestDiscarded()
 	return &command.Answer{Outcome: outcome}
 }
@@ -72,7 +82,23 @@ func (t *topSearch) bestDiscarded() []byte {
 
 func (t *topSearch) stop() {}
 
-func (t *topSearch) inserted(bag store.BagKey, first uint64, _ int) {
+func (t *topSearch) isCurrent() bool { return !t.isOutdated }
+
+// noteChange is for tuples that have come or are about to go. Many at once probably matter, and are not worth reading.
+func (t *topSearch) noteChange(bag store.BagKey, span command.Span) {
+	switch {
+	case t.isOutdated || bag.Area() != t.Area:
+	case span.End-span.First > mostChangesRead:
+		t.isOutdated = true
+	default:
+		t.eachMatchIn(bag, span, func(_ uint64, match []byte) {
+			t.isOutdated = t.isOutdated || t.best.Rivals(tuple.OrdinalAt(match, t.best.Field))
+		})
+	}
+}
+
+func (t *topSearch) inserted(bag store.BagKey, first uint64, count int) {
+	t.noteChange(bag, command.Span{First: first, End: first + uint64(count)})
 	if bag.Area() == t.Area && !t.hasLeft(bag) {
 		t.tails.Note(bag, first)
 	}
@@ -80,6 +106,7 @@ func (t *topSearch) inserted(bag store.BagKey, first uint64, _ int) {
 
 // removing offers the replaced matches that the search has yet to reach.
 func (t *topSearch) removing(bag store.BagKey, span command.Span, areReplaced bool) {
+	t.noteChange(bag, span)
 	if !areReplaced || bag.Area() != t.Area || t.hasLeft(bag) {
 		return
 	}

@@ -1,6 +1,8 @@
 package walks
 
 import (
+	"slices"
+
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/shard/leader/search"
@@ -13,6 +15,8 @@ type topSearches struct {
 	*pager
 	leader   *Leader
 	searches []*topSearch
+	// outcome is set by the first answer, which uses the searches' bests up.
+	outcome *command.Outcome
 }
 
 func (l *Leader) topOfEach(c *kernel.Call, asked *command.TopOfEach) {
@@ -43,16 +47,23 @@ func (s *topSearches) step() (ended bool) {
 }
 
 func (s *topSearches) answer() *command.Answer {
-	var bests []*tuple.Best
-	for _, t := range s.searches {
-		bests = append(bests, t.best)
+	if s.outcome == nil {
+		var bests []*tuple.Best
+		for _, t := range s.searches {
+			bests = append(bests, t.best)
+		}
+		s.outcome = new(command.BestOutcome(bests...))
+		s.leader.Spend(offerCost * int(s.outcome.Count))
 	}
-	outcome := command.BestOutcome(bests...)
+	outcome := *s.outcome
 	for _, t := range s.searches {
 		outcome.BestDiscarded = t.best.BetterValue(outcome.BestDiscarded, t.bestDiscarded())
 	}
-	s.leader.Spend(offerCost * int(outcome.Count))
 	return &command.Answer{Outcome: outcome}
+}
+
+func (s *topSearches) isCurrent() bool {
+	return !slices.ContainsFunc(s.searches, func(t *topSearch) bool { return t.isOutdated })
 }
 
 func (s *topSearches) stop() {}

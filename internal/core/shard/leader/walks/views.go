@@ -85,6 +85,7 @@ func (l *Leader) Start() {
 
 // Stop is for the end of a term.
 func (l *Leader) Stop() {
+	l.dropLastPages(l.Now() + viewIdle)
 	for _, v := range l.views.byName {
 		if v.charge(-v.cursorBytes); !v.IsLogged {
 			l.Machine.Views.Drop(v.Name)
