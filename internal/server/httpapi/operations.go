@@ -167,7 +167,7 @@ func (x *exchange) callInSpace(ctx context.Context, request *wire.Request) (*wir
 			return nil, err
 		}
 		if request.Op == wire.OpMove && len(request.Body) > 0 {
-			request.ToSpace, err = x.session.LookUpSpace(ctx, string(request.Body))
+			request.ToSpace, err = x.targetID(ctx, request, retried)
 			// Without a target, the node can still give a repeated move its first answer.
 			mayRepeat := request.Name != "" && errors.Is(err, &errcode.Error{Code: errcode.NoSpace})
 			if err != nil && !mayRepeat {

@@ -75,6 +75,15 @@ func (x *exchange) spaceID(ctx context.Context) (uint64, error) {
 	return id, err
 }
 
+// targetID returns that of a move's target. A single batch first tries the one that the session remembers, which spares each
+// of its tries a look-up. If that is out of date, the move is refused without a record. A cursor would keep it instead.
+func (x *exchange) targetID(ctx context.Context, move *wire.Request, wasRefused bool) (uint64, error) {
+	if wasRefused || move.Walk || x.session.ClusterVersion() < wire.Version7 {
+		return x.session.LookUpSpace(ctx, string(move.Body))
+	}
+	return x.session.SpaceID(ctx, string(move.Body))
+}
+
 // lookUpSpace returns the ID that the path's space has now, and refuses a request that names another.
 func (x *exchange) lookUpSpace(ctx context.Context) (uint64, error) {
 	name := x.r.PathValue("space")

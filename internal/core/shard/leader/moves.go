@@ -111,7 +111,14 @@ func (l *leader) awaitArrivals(c *call) {
 
 func (l *leader) grantTurn(c *call) { c.Answer(command.Outcome{Status: command.Done}) }
 
+// serveShip leaves the name of a request open if its target has been dropped, since its sender may only have had an old ID.
 func (l *leader) serveShip(c *call, asked *command.Ship) {
+	if c.step == nil && l.machine.Dropped(asked.Move.Space) {
+		if status := l.machine.Requests.Verdict(&asked.Take).Status; status == command.Undecided {
+			c.Answer(command.SpaceDropped())
+			return
+		}
+	}
 	take := l.newCall(&asked.Take)
 	take.Ticket, take.Arrival, take.step = c.Ticket, c.Arrival, c.step
 	if a := l.quotas.Of(asked.Move.Space); a != nil && take.step != nil { // The batches of all its shards should fit together.

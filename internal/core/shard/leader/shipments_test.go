@@ -337,3 +337,35 @@ func TestAShipmentEndsOnceAllItsCopiesAreWithdrawn(t *testing.T) {
 func countStage(stages []command.Stage, wanted command.Stage) int {
 	return len(slices.DeleteFunc(slices.Clone(stages), func(stage command.Stage) bool { return stage != wanted }))
 }
+
+func TestAMoveToADroppedSpaceLeavesItsNameOpen(t *testing.T) {
+	r := newRig(t, 1)
+	r.do(r.request(someItems()))
+	r.do(&command.Drop{Space: 8})
+	moveTo := func(target uint64) command.Outcome {
+		move := shipAll(r, false).(*command.Ship)
+		move.Name, move.Move.Space = "n", target
+		answer := r.do(move)
+		r.pass(3*env.TickInterval, env.TickInterval)
+		return answer.Outcome
+	}
+	require.EqualValues(t, errcode.NoSpace, moveTo(8).Code)
+	require.EqualValues(t, 20, moveTo(9).Count)
+	require.EqualValues(t, 20, moveTo(8).Count)
+}
+
+// Under a later leader, the space may have been emptied, and the name be that of a new request.
+func TestADeposedLeaderDoesNotRepeatWhatANamedTakeEndedWith(t *testing.T) {
+	r := newRig(t, 1)
+	named := func(take *command.Take, name string) command.Command {
+		take.Name = name
+		return r.request(take)
+	}
+	none := &command.Take{Pattern: anyItem, IfNone: command.Probe}
+	require.Equal(t, command.None, r.status(named(none, "none")))
+	r.do(r.request(someItems()))
+	require.Equal(t, command.Done, r.status(named(moveTo(1, anyItem, 100), "moved")))
+	r.outvoted = true
+	require.Equal(t, command.Undecided, r.status(named(none, "none")))
+	require.Equal(t, command.Undecided, r.status(named(moveTo(1, anyItem, 100), "moved")))
+}

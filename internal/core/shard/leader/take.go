@@ -22,8 +22,10 @@ func (l *leader) logTake(c *call, bytes int) {
 	}
 }
 
-// answerRetriedTake gives a named take its recorded tuples, now that this leader knows that they have not been acknowledged.
-func (l *leader) answerRetriedTake(c *call) { c.Answer(l.match.Decided(&c.matching)) }
+// answerRetriedTake gives a named take its recorded outcome, now that this leader knows that it still stands.
+func (l *leader) answerRetriedTake(c *call) {
+	l.match.AnswerRecorded(&c.matching, l.match.Decided(&c.matching))
+}
 
 func (l *leader) takeApplied(c *call, r result) {
 	c.Reply(&command.Answer{Outcome: r.outcome, Stock: l.match.Stock(&c.matching, r.held)})

@@ -9,7 +9,7 @@ import "slices"
 type repeats struct {
 	// firsts has the copy of each attempt that is under way.
 	firsts map[attemptID]*Call
-	// due have waited for one that has now ended or stalled.
+	// due have waited for one that has now ended, or whose target is down.
 	due []*Call
 }
 
@@ -18,6 +18,9 @@ func (l *Leader) awaitsFirstCopy(c *Call) bool {
 	id := c.attemptID()
 	if first := l.shipments.firsts[id]; first != nil && first != c {
 		first.shipping.repeats = append(slices.DeleteFunc(first.shipping.repeats, (*Call).EndsIfWithdrawn), c)
+		if first.shipping.hasTold {
+			c.Ticket.AnswerStalled(first.shipping.toldOf)
+		}
 		return true
 	}
 	l.shipments.firsts[id], c.shipping.firstOf = c, id

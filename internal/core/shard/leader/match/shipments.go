@@ -130,9 +130,11 @@ func (l *Leader) followShipment(c *Call) (stopsWaiting bool) {
 			}
 		}
 	}
-	if isStalled && (!s.hasTold || stalled != s.toldOf) { // Its gateway then tries to carry the announcement.
+	if isStalled && (!s.hasTold || stalled != s.toldOf) { // Their gateways then try to carry the announcement.
 		c.Ticket.AnswerStalled(stalled)
-		l.releaseRepeats(c)
+		for _, repeat := range s.repeats {
+			repeat.Ticket.AnswerStalled(stalled)
+		}
 	}
 	s.toldOf, s.hasTold = stalled, isStalled
 	if isDown && l.shipments.takes[s.shipment] != nil { // It must not keep takers waiting, nor the probes of the other targets.

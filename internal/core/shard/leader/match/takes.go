@@ -6,6 +6,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A taker is a Take, a Reserve, an Update that has yet to find its match, or a Settle that
@@ -113,17 +114,24 @@ func (l *Leader) Decided(c *Call) command.Outcome {
 	}
 }
 
-// answerRetry gives a recorded outcome. A later leader may have had a named take's tuples
-// acknowledged, so those are looked up again behind a read barrier.
+// answerRetry gives a recorded outcome. Under a later leader, a named take's tuples may have been acknowledged,
+// or its space emptied and its name used again. So what it has ended with is looked up again behind a read barrier.
 func (l *Leader) answerRetry(c *Call, outcome command.Outcome) {
 	c.Owner.Release()
 	l.payAgain(c, &outcome)
-	switch {
-	case c.Kind == command.KindTake && c.IsNamed() && len(outcome.Tuples) > 0:
+	isEnding := outcome.Status != command.Missed && outcome.Status != command.Wide && !outcome.LeavesNameOpen(wire.Version6)
+	if c.Kind == command.KindTake && c.IsNamed() && isEnding {
 		l.needs.AfterBarrier(&c.Call)
-	case len(outcome.Receipts) > 0:
+	} else {
+		l.AnswerRecorded(c, outcome)
+	}
+}
+
+// AnswerRecorded gives a recorded outcome once its messages have arrived.
+func (l *Leader) AnswerRecorded(c *Call, outcome command.Outcome) {
+	if len(outcome.Receipts) > 0 {
 		l.needs.AwaitDelivery(&c.Call, outcome)
-	default:
+	} else {
 		c.Answer(outcome)
 	}
 }
