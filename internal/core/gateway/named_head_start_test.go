@@ -44,10 +44,11 @@ func TestANamedTakeFindsNoneWhileItLearnsOfEarlierAttempts(t *testing.T) {
 	}
 }
 
-func TestATimeOutClosesANamedShipmentOnlyOnceItHasStalled(t *testing.T) {
+func TestATimeOutClosesANamedShipmentOnlyOnceItsTargetIsSilent(t *testing.T) {
 	for _, pattern := range [][]byte{encode("other", tuple.Int), encode(tuple.Int)} {
 		for _, stalls := range []bool{false, true} {
 			r, _ := startMove(t)
+			r.areOnlyBusy = true // Otherwise the client would be sent elsewhere.
 			r.hop(func(*leaderCall) {})
 			w := r.connect(2)
 			w.send(wire.Request{Op: wire.OpMove, Pattern: pattern, ToSpace: 2, Name: "a"})
@@ -78,8 +79,16 @@ func TestATimeOutClosesANamedShipmentOnlyOnceItHasStalled(t *testing.T) {
 				continue
 			}
 			shipment.ticket.AnswerStalled(3)
+			r.pass(kernel.RunOnFor)
 			r.hop(serve)
-			r.hop(serve)
+			require.False(t, isClosed, "the target may only be slow")
+			r.servers[3].Close()
+			r.links.Call(3, &command.CheckLeader{}, func(*command.Answer) {})
+			for range 4 {
+				r.links.Tick()
+				r.pass(time.Second)
+				r.hop(serve)
+			}
 			require.True(t, isClosed)
 		}
 	}

@@ -327,8 +327,13 @@ func TestAnOpenTakeMakesNoAttemptZeroWhenItsNameHasAnotherRecord(t *testing.T) {
 	r := newSpanRig(t)
 	w := r.connect(1)
 	w.send(wire.Request{Op: wire.OpInp, Pattern: encode("job", tuple.Any), Name: "a"})
-	answerNext[*command.Home](r.rig, command.Outcome{Status: command.Refused, Code: string(errcode.IDMismatch), Directed: true})
-	r.expectNoCall()
+	asked := r.play(func(call *leaderCall, a *command.Answer) {
+		if a.Outcome.Status = command.Dry; call.command.Kind() == command.KindHome {
+			a.Outcome = command.Outcome{Status: command.Refused, Code: string(errcode.IDMismatch), Directed: true}
+		}
+	})
+	require.NotContains(t, asked, command.KindTake)
+	require.NotContains(t, asked, command.KindAdvance)
 	require.Equal(t, string(errcode.IDMismatch), w.expectReply().Code)
 }
 

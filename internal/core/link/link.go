@@ -42,6 +42,8 @@ type Links struct {
 	Clock *Clock
 	// OnMemo, if set, gets the memos of other gateways. See memos.go.
 	OnMemo func(from topology.NodeID, memo []byte)
+	// OnTrails, if set, gets those that are a JSON array instead.
+	OnTrails func(memo []byte)
 	// OnStall, if set, hears of each call that has stalled. See stalls.go.
 	OnStall func(Stall)
 	// OnOverdue, if set, hears again and again of the outboxes whose shipments keep a call waiting.
@@ -102,9 +104,7 @@ func (l *Links) Receive(from topology.NodeID, batch []byte) {
 	case h.Flags&isTunnel == isTunnel:
 		l.receiveWrapped(sender, batch[headerBytes:])
 	case h.Flags&isMemo != 0:
-		if l.OnMemo != nil {
-			l.OnMemo(from, batch[headerBytes:])
-		}
+		l.receiveMemo(from, batch[headerBytes:])
 	case h.Flags&isEcho != 0:
 		l.receiveEcho(sender, &h)
 	case h.Flags&isForAttester != 0:

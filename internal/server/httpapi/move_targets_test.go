@@ -12,7 +12,6 @@ import (
 
 // Each session remembers the target's ID, so the moves go round all of them.
 func TestASingleBatchGoesToTheSpaceThatItsTargetNamesNow(t *testing.T) {
-	t.Parallel()
 	a := startNode(t)
 	a.must("PUT", lab, "{}")
 	a.must("PUT", "/v1/spaces/next", "{}")

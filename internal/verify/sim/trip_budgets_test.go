@@ -37,7 +37,7 @@ func tripBudgets() []tripBudget {
 		{"claim", keyedBag, manyJobs, 6, asking(take(wire.OpClaim, ""), 1)},
 		{"named inp", keyedBag, 0, 9, asking(take(wire.OpInp, "n"), 0)},
 		{"named inp", wideBag, 0, 11, asking(take(wire.OpInp, "n"), 0)},
-		{"named inp", wideBag, 1, 12, asking(take(wire.OpInp, "n"), 1)},
+		{"named inp", wideBag, 1, 10, asking(take(wire.OpInp, "n"), 1)},
 		{"named claim", keyedBag, manyJobs, 9, asking(take(wire.OpClaim, "n"), 1)},
 
 		{"rdp", keyedBag, 0, 7, asking(read(wire.OpRdp), 0)},
@@ -76,7 +76,8 @@ func tripBudgets() []tripBudget {
 		{"move to a priority", keyedBag, manyJobs, 9, paging(reprioritise, nil)},
 		{"move to a space", keyedBag, 5, 12, paging(wire.Request{Op: wire.OpMove, Walk: true}, aimAtNewSpace)},
 		{"move to a space", keyedBag, manyJobs, 12, paging(wire.Request{Op: wire.OpMove, Walk: true}, aimAtNewSpace)},
-		{"named move without a cursor", keyedBag, 1, 17, movingOneBatch},
+		{"named move without a cursor", keyedBag, 1, 14, movingOneBatch},
+		{"named move without a cursor", keyedBag, 0, 9, movingOneBatch},
 
 		{"pause", keyedBag, 5, 8, changing(func(u *timedUser) setting { return pauseSetting(admin.Pause, u.space.Name, keyedJob) })},
 		{"quota", keyedBag, manyJobs, 12, changing(func(u *timedUser) setting { return quotaSetting(u.space.Name, 1<<30) })},
@@ -123,7 +124,7 @@ func parkFirst(u *timedUser, _ *wire.Request) {
 
 // movingOneBatch is what HTTP does without a cursor.
 func movingOneBatch(u *timedUser) func() {
-	return asking(wire.Request{Op: wire.OpMove, Name: "n", Pattern: keyedJob, Max: limits.BatchTuples, ToSpace: u.newSpace(keyedBag).ID}, 1)(u)
+	return asking(wire.Request{Op: wire.OpMove, Name: "n", Pattern: keyedJob, Max: limits.BatchTuples, ToSpace: u.newSpace(keyedBag).ID}, u.jobs)(u)
 }
 
 func watchingAll(u *timedUser) func() {
@@ -187,7 +188,13 @@ func listingValues(u *timedUser) func() {
 	for range values {
 		u.putValue()
 	}
-	return func() { u.expect(uint64(len(u.do(wire.Request{Op: wire.OpValues}).Values)), values) }
+	return func() {
+		listed := u.do(wire.Request{Op: wire.OpValues}).Values
+		for more := listed; len(listed) < values && len(more) > 0; listed = append(listed, more...) { // A page ends before a silent shard.
+			more = u.do(wire.Request{Op: wire.OpValues, Value: &listed[len(listed)-1]}).Values
+		}
+		u.expect(uint64(len(listed)), values)
+	}
 }
 
 // waiting asks for the verdict on a campaign whose one job has ended in this way.

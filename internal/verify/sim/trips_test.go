@@ -42,8 +42,16 @@ type timedUser struct {
 	*wideScript
 	space admin.Space
 	jobs  int
-	// longest is its longest wait for one answer.
-	longest time.Duration
+	// waits has the start and the end of each wait for an answer.
+	waits [][2]time.Duration
+}
+
+// longestWait counts only the time from then on.
+func (u *timedUser) longestWait(since time.Duration) (longest time.Duration) {
+	for _, wait := range u.waits {
+		longest = max(longest, wait[1]-max(wait[0], since))
+	}
+	return longest
 }
 
 func TestEveryOperationKeepsToItsBudgetOfRoundTrips(t *testing.T) {
@@ -68,9 +76,8 @@ func (w *wideScript) checkBudgets(t *testing.T, budgets []tripBudget, roundTrip 
 			prepared++
 			task.Await(forever, func() bool { return isSlow && i < ended+atOnce })
 			began := w.Now()
-			u.longest = 0
 			operation()
-			name, trips, forAnAnswer := fmt.Sprintf("%s (%s, %d jobs)", b.name, b.layout, b.jobs), (w.Now()-began)/roundTrip, u.longest/roundTrip
+			name, trips, forAnAnswer := fmt.Sprintf("%s (%s, %d jobs)", b.name, b.layout, b.jobs), (w.Now()-began)/roundTrip, u.longestWait(began)/roundTrip
 			t.Logf("%s: %d trips, and %d for one answer", name, trips, forAnAnswer)
 			assert.LessOrEqual(t, int(trips), b.trips+spareTrips, name)
 			if !overTheBound[b.name] {
@@ -120,7 +127,7 @@ func (u *timedUser) do(request wire.Request) *wire.Reply {
 	request.Space = u.space.ID
 	began := u.Now()
 	reply := u.operator.mustInsist(u.task, request)
-	u.longest = max(u.longest, u.Now()-began)
+	u.waits = append(u.waits, [2]time.Duration{began, u.Now()})
 	return reply
 }
 

@@ -59,6 +59,8 @@ type Request struct {
 	ended             bool
 	// isFirstCopy is set while no shard can know of the request but through these calls. See firstcopy.go.
 	isFirstCopy bool
+	// runsOn is explained in runon.go.
+	runsOn bool
 	// charge is what it counts for in the account of requests, and weight in that of costly calls.
 	charge, weight int
 	// Unwelcome is why there is no room for it, or nil.

@@ -12,17 +12,30 @@ import (
 // If a time-out ended it, then one that needs longer than a try would never end. So one that waits for no match runs on
 // and logs its outcome, which a later try finds. To the shards, that is only a cancel that arrives late.
 
-// RunOnFor is the longest that such a request outlasts its cancel.
-const RunOnFor = 5 * time.Second
+// RunOnFor is the longest that such a request outlasts its cancel. One whose batch is on its way to another space gets
+// shipOnFor more, since giving that up would undo the work for all the tries that wait for it.
+const RunOnFor, shipOnFor = 5 * time.Second, 25 * time.Second
+
+// Runner is an operation that wants to know when it begins to run on.
+type Runner interface{ OnRunOn() }
+
+// RunsOn reports whether the request has outlasted its cancel.
+func (r *Request) RunsOn() bool { return r.runsOn }
+
+// hasTimeLeft is for a request that runs on until then.
+func (r *Request) hasTimeLeft(latest time.Duration) bool {
+	if slices.ContainsFunc(r.calls, (*link.Call).IsShipping) {
+		latest += shipOnFor
+	}
+	return r.Gateway.Env.Now() < latest
+}
 
 // mayRunOn reports whether the request is on its way to an outcome that is recorded under its name.
 func (r *Request) mayRunOn() bool {
 	_, isRead := r.operation.(reader)
 	return r.Name != "" && r.IsProbe() && !isRead && !r.Cancel &&
-		!r.waitsFor(r.Gateway.Links.IsStuck) && !slices.ContainsFunc(r.calls, isStalled)
+		!r.waitsFor(r.Gateway.Links.IsStuck) && !slices.ContainsFunc(r.calls, r.Gateway.Links.AwaitsSilentShard)
 }
-
-func isStalled(call *link.Call) bool { return call.Waiting() && call.Stalled() }
 
 // cancelWhenHeldUp cancels a request once it may no longer run on, or at the latest at that time.
 func (c *Client) cancelWhenHeldUp(slot uint32, seq uint64, latest time.Duration) {
@@ -31,7 +44,12 @@ func (c *Client) cancelWhenHeldUp(slot uint32, seq uint64, latest time.Duration)
 	}
 	switch r := c.running[slot]; {
 	case r == nil || r.Seq != seq:
-	case r.mayRunOn() && c.gateway.Env.Now() < latest:
+	case r.mayRunOn() && r.hasTimeLeft(latest):
+		isNews := !r.runsOn
+		r.runsOn = true
+		if o, ok := r.operation.(Runner); ok && isNews {
+			o.OnRunOn()
+		}
 		c.gateway.Later(0, func() { c.cancelWhenHeldUp(slot, seq, latest) })
 	default:
 		r.repeat(&wire.Request{Cancel: true})

@@ -49,6 +49,8 @@ const (
 	casSent
 	// undecided waits for the log of the last attempt's shard.
 	undecided
+	// arriving is a move that has found no match, and waits for the batches of earlier ones.
+	arriving
 )
 
 // homePollEvery is how often a waiting named take looks whether a twin has won.
@@ -80,6 +82,12 @@ type openTake struct {
 	isDry, isOverdue bool
 	// hasProbedEarly is set once a named take has begun a probe beside its first call, and sawNone if that found no match.
 	hasProbedEarly, sawNone bool
+	// isProbingEarly is set while its seat is in that probe.
+	isProbingEarly bool
+	// followsTrail is set while it knows of its last attempt only by a trail.
+	followsTrail bool
+	// earlyOffer is a reservation that it has got while readingHome, or nil.
+	earlyOffer *wire.Attempt
 	// hasHeardWide is set if its bag is wide, which the gateway may have yet to learn.
 	hasHeardWide bool
 	// hasLingered is set if it has had its chance to wait for a round.
@@ -90,6 +98,8 @@ type openTake struct {
 	stock, urgency *stock.Table
 	// askingUrgent is its Reserve at the shard that urgency has named.
 	askingUrgent *link.Call
+	// arrivals is set once a move to another space has seen no match, and has asked about the batches that are on their way.
+	arrivals *arrivalCheck
 	// See second_copies.go.
 	copySeat    scout.Seat
 	offeredCopy *scout.Offer
@@ -99,6 +109,7 @@ var (
 	_ kernel.Offerer     = (*openTake)(nil)
 	_ kernel.OpenRequest = (*openTake)(nil)
 	_ kernel.Shipper     = (*openTake)(nil)
+	_ kernel.Runner      = (*openTake)(nil)
 )
 
 func (t *openTake) Start() {
@@ -118,8 +129,7 @@ func (t *openTake) Start() {
 	}
 	switch {
 	case t.Name != "":
-		t.callHome(readingHome, &command.Home{Request: t.NamedIdentity()}, nil)
-		t.probeEarly()
+		t.startNamed()
 	case t.stock != nil && !t.Cancel && (t.Attempt == nil || t.Fresh):
 		t.startClaim()
 	case t.Attempt != nil && t.Fresh && !t.Cancel && t.urgency != nil && t.urgency.HasMoreUrgentThan(t.Attempt.Shard):
@@ -140,7 +150,7 @@ func (t *openTake) OnCancel() {
 	switch {
 	case t.state == listening || t.state == offered:
 		t.giveUp(command.Cancelled)
-	case t.state == undecided && t.IsUnsent():
+	case t.state == arriving, t.state == undecided && t.IsUnsent():
 		t.TimeOut()
 	case t.state == undecided && t.Ships():
 		t.WithdrawCalls()
@@ -171,6 +181,7 @@ func (t *openTake) Leave() {
 	if t.state == offered {
 		t.room.decline(t.next)
 	}
+	t.declineEarlyOffer()
 }
 
 func (t *openTake) Needs(shards func(uint32) bool) bool {
@@ -210,6 +221,15 @@ func (t *openTake) listen() {
 	}
 	if t.sawNone {
 		t.foundNone()
+		return
+	}
+	if early := t.earlyOffer; early != nil {
+		t.earlyOffer = nil
+		t.offer(early.Shard, early.Reservation)
+		return
+	}
+	if t.pool != nil { // It has joined early.
+		t.pollHome(t.attempt)
 		return
 	}
 	if t.triesUrgent() {
@@ -279,6 +299,7 @@ func (t *openTake) stopListening() {
 		t.askingUrgent = nil
 	}
 	t.seat.Leave()
+	t.isProbingEarly = false
 	t.copySeat.Leave()
 }
 
@@ -286,6 +307,10 @@ func (t *openTake) stopListening() {
 func (t *openTake) offer(shard uint32, reservation uint64) {
 	t.stopListening()
 	next := wire.Attempt{Number: t.attempt + 1, Shard: shard, Reservation: reservation}
+	if t.state == readingHome {
+		t.earlyOffer = &next
+		return
+	}
 	if t.Name != "" {
 		t.callHome(casSent, &command.Advance{Request: t.lastAttempt(), Shard: shard}, &next)
 		return
@@ -315,8 +340,8 @@ func (*openTake) IsOpenRequest() {}
 // foundNone is told by a probe that there was no match at some instant.
 func (t *openTake) foundNone() {
 	t.stopListening()
-	t.sawNone = false
-	switch {
+	switch t.sawNone = t.state == readingHome; {
+	case t.sawNone:
 	case t.isInOtherArea:
 		t.changeArea()
 	case t.isOverdue:
@@ -325,12 +350,14 @@ func (t *openTake) foundNone() {
 		t.Reply(&wire.Reply{})
 	default:
 		t.callHome(casSent, &command.Advance{Request: t.lastAttempt(), Ending: command.None}, nil)
+		t.checkArrivals()
 	}
 }
 
 // commit makes an attempt, or learns how it ended.
 func (t *openTake) commit(attempt wire.Attempt) {
-	t.state, t.attempt, t.shard = undecided, attempt.Number, attempt.Shard
+	t.state, t.attempt, t.shard, t.arrivals = undecided, attempt.Number, attempt.Shard, nil
+	t.OnRunOn()
 	take := t.TakeCommand()
 	take.IfNone, take.Attempt, take.Token = command.Once, attempt.Number, attempt.Reservation
 	if t.Name != "" {
@@ -361,9 +388,12 @@ func (t *openTake) holdsBack(outcome *command.Outcome) bool {
 
 // refuse ends a take that is listening, with the refusal that its search has met.
 func (t *openTake) refuse(shard uint32, refusal *command.Outcome) {
-	if t.holdsBack(refusal) {
+	switch {
+	case t.state == readingHome: // An earlier copy may have won. Otherwise it meets the refusal again.
+		t.stopListening()
+	case t.holdsBack(refusal):
 		t.giveUp(command.Refused)
-	} else {
+	default:
 		t.Conclude(shard, refusal)
 	}
 }
@@ -382,6 +412,10 @@ func (t *openTake) decide(attempt wire.Attempt, asked command.Command) {
 		}
 		if t.stock != nil {
 			t.stock.Hear(attempt.Shard, a.Stock)
+		}
+		if a.Outcome.Status == command.Missed && t.followsTrail {
+			t.readHome()
+			return
 		}
 		if a.Outcome.Status == command.Missed {
 			t.listen()
@@ -422,7 +456,7 @@ func (t *openTake) lastAttempt() command.Request {
 // points. wanted is the attempt that an Advance asks for.
 func (t *openTake) callHome(state takeState, c command.Command, wanted *wire.Attempt) {
 	t.WithdrawCalls()
-	t.state = state
+	t.state, t.arrivals = state, nil
 	t.Call(t.HomeShard(), c, func(a *command.Answer) {
 		home := &a.Outcome
 		if wanted != nil && home.Status == command.Done && home.Attempt == wanted.Number && home.Shard == wanted.Shard {
@@ -437,6 +471,9 @@ func (t *openTake) callHome(state takeState, c command.Command, wanted *wire.Att
 }
 
 func (t *openTake) follow(home *command.Outcome) {
+	if home.Status != command.Done || home.Attempt > t.attempt {
+		t.endHeadStart()
+	}
 	switch {
 	case home.Directed && t.Span.IsDirected():
 		t.RunAs(&directedTake{blocking: blocking{room: t.room}, isRecorded: true})

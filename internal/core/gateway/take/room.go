@@ -27,16 +27,20 @@ type Room struct {
 	// contests counts the updates that queue among takers.
 	contests int
 	undos    adoptedUndos
+	trails   trails
 	// attemptsKeptAt is when KeepAttempts last ran.
 	attemptsKeptAt time.Duration
 }
 
 // New returns the room of one gateway.
 func New(g *kernel.Gateway, prober *probes.Room, tables *stock.Room, hosts hostFinder) *Room {
-	return &Room{
+	room := &Room{
 		Gateway: g, prober: prober, tables: tables, pools: map[kernel.QueryKey]*reservationPool{}, undos: adoptedUndos{}, hosts: hosts,
+		trails: trails{known: map[trailKey]*trail{}},
 		scouts: scout.New(scout.Gateway{Links: g.Links, Now: g.Env.Now, After: g.Later, FindHosts: hosts.FindHosts}),
 	}
+	g.Links.OnTrails = room.receiveTrails
+	return room
 }
 
 // OperationFor returns the operation of a take or an update, or of a request that acknowledges or undoes one.

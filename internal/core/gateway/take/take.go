@@ -64,6 +64,8 @@ type directedTake struct {
 	isRecorded bool
 	// hasLingered is set if it has waited for a round.
 	hasLingered bool
+	// isArriving is set once a move has found no match, and waits for the batches of earlier ones.
+	isArriving bool
 }
 
 var (
@@ -82,6 +84,14 @@ func (o *directedTake) Start() {
 	}
 	o.startPatience()
 	o.send(sendable(&o.Request, o.TakeCommand()))
+}
+
+func (o *directedTake) OnCancel() {
+	if o.isArriving {
+		o.TimeOut()
+	} else {
+		o.blocking.OnCancel()
+	}
 }
 
 // runAsOpenTake is for a directed take whose bag is wide. It keeps what is left of its patience.

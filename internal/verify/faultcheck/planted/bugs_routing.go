@@ -44,7 +44,7 @@ var routingBugs = []Bug{
 	},
 	{
 		Name:  "arrivals-from-the-cached-span",
-		edits: []edit{{gatewayDir + "take/move_ends.go", "t.ConfirmSpan(0, nil, func() { askAboutArrivals(&t.Request, t.KnownSpan()) })", "askAboutArrivals(&t.Request, t.KnownSpan())"}},
+		edits: []edit{{gatewayDir + "take/move_ends.go", "check.ask(t.KnownSpan().Without(known))", ""}},
 		test:  goTest{gatewayPackage, "TestAMoveAwaitsArrivalsFromTheWholeSpan", "elements differ"},
 	},
 }
