@@ -89,9 +89,9 @@ func busyFilterCounts(s *shell) {
 	noter := s.write("noter.sh", `while read line; do echo > note; done`)
 	for filter, isReady := range map[string]string{
 		`{ sleep 3600; sed s/a/b/; }`: `pgrep -s 0 -r S -f '^sleep 3600' > /dev/null`,
-		"sh " + logger:                `[ -s raw.log ]`,
+		"sh " + logger:                `[ -s raw.log ] && pgrep -s 0 -r S -f 'logger[.]sh' > /dev/null`,
 		`sed "s/a/$(seq -s '' 99)/"`:  `pgrep -s 0 -r S -x sed > /dev/null`,
-		"sh " + noter:                 `[ -s note ]`,
+		"sh " + noter:                 `[ -s note ] && pgrep -s 0 -r S -f 'noter[.]sh' > /dev/null`,
 	} {
 		compute := `echo result; until ` + isReady + `; do sleep 0.05; done; printf lacking > state; shardline save state; pkill -s 0 -f '^sleep 3600'`
 		worker := s.start("work", jobs, "--limit", "1", "--tries", "9", "--signal-grace", "0", "--", s.script(`set +e; { `+compute+`; } | `+filter+`; exit 1`))
