@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -27,6 +28,9 @@ type lateJobs struct {
 	// replies counts all those to requests.
 	replies atomic.Int64
 	line    line
+	// holds, if set, picks further replies to hold back. They pass once released is closed.
+	holds    func(*wire.Reply) bool
+	released chan struct{}
 }
 
 type relayedConn struct {
@@ -62,7 +66,12 @@ func (l *lateJobs) relay(from *bufio.Reader, to net.Conn) {
 		if len(reply.Claims) == 0 && len(reply.Reads)+len(reply.Tuples) > 0 {
 			l.readReplies.Add(1)
 		}
-		if len(reply.Claims) > 0 && !l.isHeld.Swap(true) {
+		if l.holds != nil && l.holds(&reply) {
+			go func() {
+				<-l.released
+				pass()
+			}()
+		} else if l.meanwhile != nil && len(reply.Claims) > 0 && !l.isHeld.Swap(true) {
 			go func() {
 				l.meanwhile()
 				time.Sleep(2 * time.Second)
@@ -102,6 +111,70 @@ func TestTheJobsOfALateReplyShareARequestForNewReads(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, slots, started.Load())
 	require.LessOrEqual(t, late.readReplies.Load(), int64(slots/4))
+}
+
+func TestSharedReadsThatComeLateAreMadeAgain(t *testing.T) {
+	const slots = 8
+	s := newSpace(t, nil)
+	require.NoError(t, s.OutMany(s.ctx, append(manyJobs(slots), sl.Tuple{"param", 0})))
+	late := lateJobs{meanwhile: func() {}, released: make(chan struct{})}
+	change := sync.OnceFunc(func() {
+		_, _, err := s.Update(s.ctx, sl.Add(sl.Pattern{"param", sl.Int}, 1, 1))
+		assert.NoError(t, err)
+		time.AfterFunc(2100*time.Millisecond, func() { close(late.released) })
+	})
+	late.holds = func(reply *wire.Reply) bool {
+		isRead := len(reply.Claims) == 0 && len(reply.Reads) > 0
+		if isRead {
+			go change()
+		}
+		return isRead
+	}
+	ctx, stop := context.WithCancel(s.ctx)
+	defer stop()
+	var started, stale atomic.Int64
+	require.NoError(t, s.another(sl.WithDialer(late.dial)).Work(ctx, anyJob, func(ctx context.Context, _ sl.Tuple) (sl.Effects, error) {
+		select {
+		case <-late.released:
+			stale.Add(1 - sl.ClaimOf(ctx).Reads[0].Int(1))
+		default: // It came in another reply than the late one.
+		}
+		if started.Add(1) == slots {
+			stop()
+		}
+		<-ctx.Done()
+		return sl.Effects{}, nil
+	}, sl.WithSlots(slots), sl.WithReads(sl.Pattern{"param", sl.Int})))
+	require.Zero(t, stale.Load())
+}
+
+func TestAFinishDoesNotWaitBehindARequestUntilItsClaimIsTooOld(t *testing.T) {
+	const maxAge = 12 * time.Second
+	s := newSpace(t, nil)
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(2)))
+	var started atomic.Int64
+	var isFirstDone, isHeld atomic.Bool
+	bothRun, late := make(chan struct{}), lateJobs{released: make(chan struct{})}
+	late.holds = func(reply *wire.Reply) bool { return reply.Seq > 0 && isFirstDone.Load() && !isHeld.Swap(true) }
+	release := sync.OnceFunc(func() { close(late.released) })
+	defer release()
+	require.NoError(t, s.another(sl.WithDialer(late.dial)).Work(s.ctx, anyJob, func(context.Context, sl.Tuple) (sl.Effects, error) {
+		switch started.Add(1) {
+		case 1:
+			<-bothRun
+			isFirstDone.Store(true)
+		case 2:
+			close(bothRun)
+			time.Sleep(maxAge / 2)
+		}
+		return sl.Effects{}, nil
+	}, sl.WithSlots(2), sl.WithMaxAge(maxAge), sl.UntilDone(), sl.WithObserver(func(report sl.JobReport) {
+		assert.Equal(t, sl.JobFinished, report.Outcome)
+		if started.Load() >= 2 {
+			release()
+		}
+	})))
+	require.EqualValues(t, 2, started.Load())
 }
 
 func TestJobsThatComeOnANewConnectionWellWithinTheirLeaseStartUnchecked(t *testing.T) {

@@ -156,6 +156,9 @@ func (p *pipeline) gather(e *ending, now time.Duration) bool {
 	if p.planner.Gather(now); e.claim.Priority > p.priority {
 		p.planner.Hurry()
 	}
+	if maxAge := fromMillis(p.loop.Lease.MaxAgeMillis); maxAge > 0 {
+		p.planner.NoteExpiry(e.claim.Arrived+maxAge-ageMargin, now)
+	}
 	return true
 }
 

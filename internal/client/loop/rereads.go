@@ -33,7 +33,20 @@ type reread struct {
 }
 
 // renewReads gives a job new reads, and reports whether they all have a match. Otherwise the job's own requests must follow.
+// An answer may be late too, as in the socket of a suspended worker.
 func (l *loop) renewReads(ctx context.Context, job *claimed.Job) bool {
+	for range 1 + mostRereads {
+		if !l.renewReadsOnce(ctx, job) {
+			return false
+		}
+		if !hasOldReads(job, clock()) {
+			break
+		}
+	}
+	return true
+}
+
+func (l *loop) renewReadsOnce(ctx context.Context, job *claimed.Job) bool {
 	r, i := l.ahead.rereader.join(l.starting, job)
 	select {
 	case <-r.done:

@@ -35,9 +35,9 @@ func (a Ask) IsAhead() bool { return a.Jobs > a.Needed }
 
 // requests is what a planner knows of those that are unsent or unanswered.
 type requests struct {
-	// gathered counts the endings that are not yet sent, of which the first came at gatheredAt.
-	gathered   int
-	gatheredAt time.Duration
+	// gathered counts the endings that are not yet sent, of which the first came at gatheredAt. None may wait beyond sendBy.
+	gathered           int
+	gatheredAt, sendBy time.Duration
 	// isUrgent is set if those must be sent at once, and hasReturns if they hand jobs back.
 	isUrgent, hasReturns bool
 
@@ -66,8 +66,13 @@ type requests struct {
 // Gather notes that the loop has another ending to send.
 func (r *requests) Gather(now time.Duration) {
 	if r.gathered++; r.gathered == 1 {
-		r.gatheredAt = now
+		r.gatheredAt, r.sendBy = now, Never
 	}
+}
+
+// NoteExpiry says that the claim of an ending which has just been gathered is too old at this time. The ending may use half of what is left.
+func (r *requests) NoteExpiry(expiry, now time.Duration) {
+	r.sendBy = min(r.sendBy, now+(expiry-now)/2)
 }
 
 // Hurry makes the gathered endings due.
@@ -197,6 +202,10 @@ func (p *Planner[J]) Claimed(asked, granted int, took, now time.Duration) {
 
 // sendTime returns when the gathered endings should be sent, even if the loop wants no jobs.
 func (p *Planner[J]) sendTime(c *Conditions, amounts depth.Amounts) time.Duration {
+	return min(p.usualSendTime(c, amounts), p.sendBy)
+}
+
+func (p *Planner[J]) usualSendTime(c *Conditions, amounts depth.Amounts) time.Duration {
 	switch {
 	case p.isUrgent || p.gathered >= min(max(amounts.Batch, depth.FullBatch), 2*depth.FullBatch):
 		return 0
