@@ -91,6 +91,7 @@ func (g *Gateway) Flush() (more bool) {
 	w.values.Flush()
 	w.watch.Flush()
 	g.Places.Flush(g.Env.Now())
+	w.prober.Crowd.Flush()
 	return w.query.IsMerging()
 }
 

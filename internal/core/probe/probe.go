@@ -70,6 +70,8 @@ type Probe struct {
 	Heard func(index int, a *command.Answer)
 	// Pace, if set, must call ask once with each index of Shards, unless it is stopped. Otherwise all shards are asked at once.
 	Pace func(round Round, ask func(index int)) Pacer
+	// WithdrawWatches, if set, is given the watches, of which some may be nil, when the probe stops. It must redirect or withdraw them.
+	WithdrawWatches func([]*link.Call)
 	// Done is called once, unless the probe is stopped first, and never before Start returns. The answer is a match,
 	// a refusal, None or Missed. It is from the shard at index.
 	Done func(index int, a *command.Answer)
@@ -130,6 +132,10 @@ func (p *Probe) watch(i int, marked bool) {
 func (p *Probe) Stop() {
 	if p.pacer != nil {
 		p.pacer.Stop()
+	}
+	if p.WithdrawWatches != nil && p.watches != nil {
+		p.WithdrawWatches(p.watches)
+		p.watches = nil
 	}
 	for _, calls := range [...][]*link.Call{p.watches, p.rechecks} {
 		for _, call := range calls {

@@ -52,6 +52,8 @@ type Places struct {
 	held, newcomers, returning list.List
 	queuedBytes, queueLimit    int
 	newcomersTurn              bool
+	// hasGrown is set if a place has been taken or enlarged since the last tick.
+	hasGrown bool
 }
 
 // NewPlace returns a place that its tenant has yet to enter.
@@ -64,7 +66,7 @@ func (ps *Places) Resize(p *Place, bytes int) {
 	growth := min(bytes, ps.Limit/2) - p.bytes
 	p.bytes += growth
 	if ps.Holds(p) {
-		ps.Used += growth
+		ps.Used, ps.hasGrown = ps.Used+growth, ps.hasGrown || growth > 0
 	} else if p.list != nil {
 		ps.queuedBytes += growth
 	}
@@ -98,7 +100,7 @@ func (ps *Places) Enter(p *Place, now time.Duration) bool {
 func (ps *Places) Hold(p *Place, now time.Duration) {
 	ps.Leave(p)
 	p.list, p.element, p.since = &ps.held, ps.held.PushBack(p), now
-	ps.Used += p.bytes
+	ps.Used, ps.hasGrown = ps.Used+p.bytes, true
 }
 
 func (ps *Places) queue(p *Place, in *list.List) {
@@ -147,7 +149,8 @@ func (ps *Places) Flush(now time.Duration) {
 
 // Tick makes room. Idle pools leave a quarter of the share free, so that newcomers seldom wait for a tick.
 func (ps *Places) Tick(now time.Duration) {
-	if ps.Used+ps.queuedBytes <= ps.Limit/4*3 {
+	isWanted := ps.hasGrown || ps.queuedBytes > 0 // Otherwise a crowd that only waits would be walked at every tick.
+	if ps.hasGrown = false; !isWanted || ps.Used+ps.queuedBytes <= ps.Limit/4*3 {
 		return
 	}
 	var idle, spent []*Place

@@ -21,13 +21,14 @@ const partsPerNode = 4
 // locator paces round one of such a probe.
 type locator struct {
 	room         *Room
+	probe        *sharedProbe
 	ask          func(index int)
 	patternBytes int
 	isAsked      []bool
 	calls        []*link.Call
 	// pending counts the nodes and the guessed parts that have yet to answer.
 	pending   int
-	rest      *kernel.FanOut
+	rest      probe.Pacer
 	isStopped bool
 }
 
@@ -57,7 +58,7 @@ func (p *sharedProbe) locate(ask func(index int)) probe.Pacer {
 		}
 		nodes[at].shards, nodes[at].indexes = append(nodes[at].shards, shard), append(nodes[at].indexes, i)
 	}
-	l := &locator{room: g, ask: ask, patternBytes: len(p.key.Pattern), isAsked: make([]bool, len(shards)), pending: len(nodes)}
+	l := &locator{room: g, probe: p, ask: ask, patternBytes: len(p.key.Pattern), isAsked: make([]bool, len(shards)), pending: len(nodes)}
 	for _, n := range nodes {
 		l.calls = append(l.calls, g.Links.Call(n.shards[0], &command.Locate{Query: p.key.Query(), Shards: n.shards}, func(a *command.Answer) { l.hear(n.indexes, a) }))
 	}
@@ -96,7 +97,9 @@ func (l *locator) askRest() {
 			left = append(left, i)
 		}
 	}
-	l.rest = l.room.FanOutWide(l.patternBytes, len(left), func(i int) { l.ask(left[i]) })
+	l.rest = l.probe.inTurn(len(left), func() *kernel.FanOut {
+		return l.room.FanOutWide(l.patternBytes, len(left), func(i int) { l.ask(left[i]) })
+	})
 }
 
 // Stop asks no more, and lets go of the probe, which the timer would keep.
@@ -107,5 +110,5 @@ func (l *locator) Stop() {
 	if l.rest != nil {
 		l.rest.Stop()
 	}
-	l.isStopped, l.calls, l.ask = true, nil, nil
+	l.isStopped, l.calls, l.ask, l.probe, l.rest = true, nil, nil, nil, nil
 }

@@ -27,6 +27,8 @@ const lacksAll = wire.LacksParked | wire.LacksOtherNumbers | wire.LacksLinks
 // Room has the probes of one gateway.
 type Room struct {
 	*kernel.Gateway
+	// Crowd paces the calls of probes and of reservation pools.
+	Crowd  Crowd
 	probes map[probeKey]*probeQueue
 	unrest probe.Unrest
 	// hasPlacedTakers reports whether a reservation pool for the query has a place in memory.
@@ -35,7 +37,7 @@ type Room struct {
 
 // New does not call hasPlacedTakers, which reports whether a reservation pool for a query has a place in memory.
 func New(g *kernel.Gateway, hasPlacedTakers func(kernel.QueryKey) bool) *Room {
-	return &Room{Gateway: g, probes: map[probeKey]*probeQueue{}, hasPlacedTakers: hasPlacedTakers}
+	return &Room{Gateway: g, Crowd: Crowd{gateway: g, byBag: map[bagKey]*bagQueue{}}, probes: map[probeKey]*probeQueue{}, hasPlacedTakers: hasPlacedTakers}
 }
 
 // AwaitsMatch reports whether some request waits for a match of the query.
@@ -139,6 +141,9 @@ type sharedProbe struct {
 	aside Seat
 	// It starts only once it has a place.
 	place memory.Place
+	// Round one needs a turn. hasNewSpan is set until it starts again for that span, and hasTurn while it does.
+	turn                Turn
+	hasNewSpan, hasTurn bool
 }
 
 type probeMember struct {
@@ -308,7 +313,9 @@ func (p *sharedProbe) startRounds() {
 		key.Area, key.Pattern = stages[i].area, stages[i].pattern
 		return &command.Watch{Query: key.Query(), InProgress: key.mode == ForWork}
 	}
-	if p.follower == nil {
+	if p.follower != nil {
+		p.rounds.WithdrawWatches = g.withdrawWatches
+	} else {
 		p.rounds.Heard = func(i int, a *command.Answer) {
 			if p.key.mode == ForWork && stages[i].area != wire.Loading {
 				p.lacks[i] = wire.Lack(a.Lacks)
@@ -348,7 +355,7 @@ func (p *sharedProbe) watchHomes(rounds *probe.Probe) {
 func (p *sharedProbe) refreshStages() {
 	g := p.room
 	if p.key.mode == UntilMatch && p.follower == nil {
-		p.follower = g.Spans.Follow(p.stages[0].span, func(span.Span) { p.startRounds() })
+		p.follower = g.Spans.Follow(p.stages[0].span, p.spanChanged)
 	}
 	p.stages = slices.Clone(p.stages) // They came with a request, which may use them again.
 	for i := range p.stages {
@@ -367,7 +374,8 @@ func (p *sharedProbe) stopRounds() {
 	if p.follower != nil {
 		p.follower.Stop()
 	}
-	p.rounds, p.follower = nil, nil
+	p.rounds, p.follower, p.hasNewSpan = nil, nil, false
+	p.room.Crowd.End(&p.turn)
 	p.aside.Leave()
 }
 
@@ -382,11 +390,13 @@ func (p *sharedProbe) pace(round probe.Round, ask func(index int)) probe.Pacer {
 		return g.FanOutFrom(p.queue.workAt%count, p.rounds.Shards, patternBytes, ask)
 	case p.key.mode == ForWork:
 		return g.FanOutWide(patternBytes, count, ask)
+	case p.hasTurn:
+		return &queuedFanOut{probe: p, fanOut: g.FanOutPattern(patternBytes, count, ask)}
 	default:
 		if guided := p.locate(ask); guided != nil {
 			return guided
 		}
-		return g.FanOutPattern(patternBytes, count, ask)
+		return p.inTurn(count, func() *kernel.FanOut { return g.FanOutPattern(patternBytes, count, ask) })
 	}
 }
 

@@ -112,3 +112,11 @@ func (s Span) IsStale(shard uint32, epoch uint64) bool {
 	}
 	return at >= 0 && epoch != 0
 }
+
+// Signature is that of the pattern's one bag, or nil if it admits several, or has the same shards for ever.
+func (s Span) Signature() tuple.Signature {
+	if s.bags == nil {
+		return nil
+	}
+	return s.bags.signature
+}

@@ -41,6 +41,8 @@ type reservationPool struct {
 	// It asks no shard while it waits for a place. hasMatched is set by the first match since it got one.
 	place      memory.Place
 	hasMatched bool
+	// It asks no new shard while it waits for its turn.
+	turn probes.Turn
 	// isPopular is set once it has had a worker, or two takers at once.
 	isPopular bool
 
@@ -99,7 +101,7 @@ func (g *Room) poolFor(t *openTake) *reservationPool {
 	p.span = g.Spans.Follow(t.KnownSpan(), p.spanChanged)
 	p.place = g.Places.NewPlace(p, memory.FannedBytes(p.span.Len(), len(key.Pattern)))
 	if g.Places.Enter(&p.place, g.Env.Now()) {
-		p.startExploring()
+		p.inTurn(p.span.Len(), p.startExploring)
 	}
 	return p
 }
@@ -124,9 +126,23 @@ func (p *reservationPool) spanChanged(before span.Span) {
 			p.room.Links.Withdraw(a.call, nil)
 		}
 	}
-	p.leaveToExplore(slices.DeleteFunc(slices.Clone(p.span.Shards()), func(shard uint32) bool { return p.sources[shard] != nil }))
+	unasked := slices.DeleteFunc(slices.Clone(p.span.Shards()), func(shard uint32) bool { return p.sources[shard] != nil })
+	p.unexplored.shards = nil
+	p.inTurn(len(unasked), func() { p.leaveToExplore(unasked) })
 	p.pump()
 	p.keepTicking()
+}
+
+// inTurn calls start once the pool may ask so many new shards.
+func (p *reservationPool) inTurn(calls int, start func()) {
+	wasQueued := false
+	p.room.prober.Crowd.Ask(&p.turn, p.key.Space, p.span.Span, calls, func() {
+		if start(); wasQueued {
+			p.pump()
+			p.keepTicking()
+		}
+	})
+	wasQueued = true
 }
 
 func (p *reservationPool) Resume() {
@@ -134,7 +150,7 @@ func (p *reservationPool) Resume() {
 		p.close()
 		return
 	}
-	p.startExploring()
+	p.inTurn(p.span.Len(), p.startExploring)
 	p.pump()
 }
 
@@ -187,7 +203,7 @@ func (p *reservationPool) leave(t *openTake) {
 	p.takers.Remove(t.place)
 	t.pool, t.place = nil, nil
 	p.usedAt = p.room.Env.Now()
-	if p.takers.Len() == 0 && !p.closed && !p.room.Places.Holds(&p.place) {
+	if p.takers.Len() == 0 && !p.closed && (!p.room.Places.Holds(&p.place) || p.turn.IsQueued() && len(p.sources) == 0) {
 		p.close()
 	}
 	p.keepTicking()
@@ -274,6 +290,7 @@ func (p *reservationPool) answered(a *ask, answer *command.Answer) {
 		s.parked--
 	} else {
 		s.pending--
+		p.room.prober.Crowd.Heard(&p.turn)
 	}
 	switch answer.Outcome.Status {
 	case command.Dry:
@@ -286,7 +303,9 @@ func (p *reservationPool) answered(a *ask, answer *command.Answer) {
 	case command.Done:
 		p.asks.Remove(a.place)
 		p.noteMatch()
-		p.hasMatched = true
+		if p.hasMatched = true; !p.turn.IsQueued() {
+			p.room.prober.Crowd.End(&p.turn) // It may ask no more shards.
+		}
 		p.unexplored.misses = 0
 		if !a.parked {
 			s.window = min(s.window+1, maxWindow)
@@ -307,7 +326,7 @@ func (p *reservationPool) answered(a *ask, answer *command.Answer) {
 
 // startProbes asks, for the takers that do not wait, whether there is any match at all.
 func (p *reservationPool) startProbes() {
-	if p.expectsMatch() {
+	if p.expectsMatch() || p.turn.IsQueued() {
 		p.probers = slices.DeleteFunc(p.probers, func(t *openTake) bool { return t.pool != p })
 		return
 	}
@@ -404,9 +423,14 @@ func (p *reservationPool) close() {
 }
 
 func (p *reservationPool) withdrawAsks() {
+	g, calls := p.room, make([]*link.Call, 0, p.asks.Len())
 	for place := p.asks.Front(); place != nil; place = place.Next() {
-		p.room.Links.Withdraw(place.Value.(*ask).call, nil)
+		calls = append(calls, place.Value.(*ask).call)
 	}
+	g.prober.Crowd.End(&p.turn)
+	g.prober.Crowd.Withdraw(calls, func(call *link.Call) link.Handler {
+		return func(a *command.Answer) { g.declineIfOffered(call.Shard(), a) }
+	})
 }
 
 // tellIfStarved has a shard end the claims that it spares for silent workers (leader/leases/sparing.go), unless

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/gateway/gatewaytest"
+	"github.com/shardline/shardline/internal/core/gateway/probes"
 	"github.com/shardline/shardline/internal/core/gateway/routing"
 	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -16,7 +17,7 @@ import (
 func TestAFarShardRestsOnlyWhileOthersEmptyItAndTheNearOneYields(t *testing.T) {
 	node, g := gatewaytest.NewFakeNode(3)
 	anyInt, _ := tuple.Append(nil, tuple.Int)
-	collector := &openTake{room: New(g, nil, nil, struct{ hostFinder }{})}
+	collector := &openTake{room: New(g, probes.New(g, nil), nil, struct{ hostFinder }{})}
 	collector.Request.Request, collector.Route, collector.Gateway = &wire.Request{Op: wire.OpInp, Max: 100}, &routing.Route{Span: span.Of(tuple.MustParsePattern(anyInt), &tuple.Placement{Shards: 3})}, g
 	p := collector.room.poolFor(collector)
 	p.collection.active = true
@@ -50,7 +51,7 @@ func TestAShardWithABacklogGetsEveryOtherTakeWhileTheOthersTrickle(t *testing.T)
 	const shards, deep, takes = 16, 5, 320
 	_, g := gatewaytest.NewFakeNode(1)
 	anyInt, _ := tuple.Append(nil, tuple.Int)
-	collector := &openTake{room: New(g, nil, nil, struct{ hostFinder }{})}
+	collector := &openTake{room: New(g, probes.New(g, nil), nil, struct{ hostFinder }{})}
 	collector.Request.Request, collector.Route, collector.Gateway = &wire.Request{Op: wire.OpInp, Max: 65536}, &routing.Route{Span: span.Of(tuple.MustParsePattern(anyInt), &tuple.Placement{Shards: shards})}, g
 	p := collector.room.poolFor(collector)
 	p.collection.active = true
