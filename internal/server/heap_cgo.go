@@ -7,6 +7,10 @@ package server
 #ifdef __GLIBC__
 #include <malloc.h>
 static void mapBlocksFrom(int bytes) { mallopt(M_MMAP_THRESHOLD, bytes); }
+
+// With an arena for each thread, what one thread frees of the store's cache is of no use to the others, and the cache takes
+// twice its size. This runs before Go starts its threads, since glibc keeps the arenas that those have got.
+__attribute__((constructor)) static void shareOneArena(void) { mallopt(M_ARENA_MAX, 1); }
 #else
 static void mapBlocksFrom(int bytes) {}
 #endif
