@@ -52,22 +52,19 @@ func (s *server) measureSpaces(ctx context.Context) (*spaceUse, error) {
 
 // scrapeSpaces adds the spaces that grant may read. A nil grant may read all. If they cannot
 // be measured in time, they are left out, so that the node's own metrics still arrive.
-func (s *server) scrapeSpaces(out *metrics.Scrape, grant *auth.Grant) {
+func (s *server) scrapeSpaces(ctx context.Context, out *metrics.Scrape, grant *auth.Grant) {
 	view := s.loop.node.Cluster().View()
 	if view == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, healthTime)
-	defer cancel()
 	use, err := s.measureSpaces(ctx)
 	if err != nil {
 		s.config.Node.Log.Warn("the metrics of spaces are left out of a scrape", "cause", err)
 		return
 	}
-	bags := map[uint64][]admin.Bag{}
-	for _, bag := range use.bags {
-		bags[bag.Space] = append(bags[bag.Space], bag)
-	}
+	bags := bySpace(use.bags, func(bag admin.Bag) uint64 { return bag.Space })
+	fleets := bySpace(use.fleets, func(fleet admin.Fleet) uint64 { return fleet.Space })
+	bills := bySpace(use.bills, func(bill admin.Bill) uint64 { return bill.Space })
 	for _, space := range view.Spaces() {
 		if grant != nil && grant.Check(&wire.Request{Op: wire.OpCount, Space: space.ID}, view) != nil {
 			continue
@@ -89,20 +86,24 @@ func (s *server) scrapeSpaces(out *metrics.Scrape, grant *auth.Grant) {
 			out.Gauge("bag_parked", "Jobs that are parked in shards led here.", float64(bag.Parked), labels...)
 			scrapeTries(out, &bag, labels)
 		}
-		for _, fleet := range use.fleets {
-			if fleet.Space == space.ID {
-				scrapeFleet(out, fleet.SlotUse, []string{"space", space.Name, "bag", notation.Text(fleet.Pattern)})
-			}
+		for _, fleet := range fleets[space.ID] {
+			scrapeFleet(out, fleet.SlotUse, []string{"space", space.Name, "bag", notation.Text(fleet.Pattern)})
 		}
-		for i := range use.bills {
-			if use.bills[i].Space == space.ID {
-				scrapeBill(out, &use.bills[i].Times, space.Name)
-			}
+		for _, each := range bills[space.ID] {
+			scrapeBill(out, &each.Times, space.Name)
 		}
 		out.Gauge("space_claims", "Claims in shards led here.", float64(claims), "space", space.Name)
 		out.Gauge("space_connections", "Clients here whose latest request was for the space.", float64(use.connections[space.ID]), "space", space.Name)
 		out.Gauge("space_disk_bytes", "About what the space's checkpoints take on this node's disk.", float64(use.diskBytes[space.ID]), "space", space.Name)
 	}
+}
+
+func bySpace[T any](items []T, spaceOf func(T) uint64) map[uint64][]T {
+	groups := map[uint64][]T{}
+	for _, item := range items {
+		groups[spaceOf(item)] = append(groups[spaceOf(item)], item)
+	}
+	return groups
 }
 
 func scrapeTries(out *metrics.Scrape, bag *admin.Bag, labels []string) {

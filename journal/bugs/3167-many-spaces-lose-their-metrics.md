@@ -10,4 +10,6 @@
 
 **Test.** `TestThousandsOfSpacesAreMeasuredWithFewEstimates`.
 
-**Cost.** Among hundreds of spaces, the smallest get equal shares of what they take together. A node whose loop takes over 2 s to answer still leaves its spaces out.
+**Cost.** Among hundreds of spaces, the smallest get equal shares of what they take together.
+
+**The rest.** A node whose loop took over 2 s to answer still left its spaces out, or failed the scrape. It now waits for nine tenths of the time that its scraper names, or of Prometheus's usual 10 s. Serving the last figures instead would count a shard twice after its leader has moved. `TestANodeThatIsSecondsBehindGivesAWholeScrape` shows it.
