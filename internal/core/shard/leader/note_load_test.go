@@ -59,3 +59,22 @@ func TestOnlyTheBatchesThatHaveNotesAreSmall(t *testing.T) {
 		}[name], sizes, name)
 	}
 }
+
+func TestAStepsBatchesAreSmallOnlyWhereTheNotesAreAfterARestartToo(t *testing.T) {
+	const tried, plain = 3 * machine.LeastNoted, 4 * machine.LeastNoted
+	r := newRig(t, 1)
+	r.reach(wire.LatestVersion)
+	r.startCampaign(tried+plain, 0)
+	first := r.claim(tried).Outcome.Secret
+	for i := range uint64(tried) {
+		r.send(r.request(settleOne(wire.EndFail, first+i)))
+	}
+	r.settle()
+	r.startCampaign(plain, 0)
+	r.checkpoint()
+	r.restart()
+	cancel := command.Take{Pattern: anyJob.pattern(), Max: limits.BatchTuples, IfNone: command.Probe, Move: command.Discard()}
+	for _, size := range []int{plain + machine.LeastNoted, machine.LeastNoted, machine.LeastNoted, plain} {
+		require.EqualValues(t, size, r.do(r.request(&command.Step{Ship: command.Ship{Take: cancel}, Bytes: limits.BatchBytes})).Outcome.Count)
+	}
+}

@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
 	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A tuple with a note costs its take far more than its bytes, since the note is read and deleted, and so is its save.
@@ -76,4 +78,28 @@ func (n NoteLoad) Most(budget int) int {
 	default:
 		return math.MaxInt
 	}
+}
+
+// IsVague reports whether the notes may be anywhere in the bag, and are enough to make a batch smaller.
+func (n NoteLoad) IsVague() bool { return n.areAnywhere && n.Most(NoteBudget) < math.MaxInt }
+
+// NoteCostAt reads the note of one tuple. That is quick for a caller that goes through a bag in order.
+func (m *Machine) NoteCostAt(bag store.BagKey, seq uint64) int {
+	var notes []storedNote
+	if w := &m.notes.window; w.bag == bag && w.span.First <= seq && seq < w.span.End {
+		notes = w.notes[w.place(seq):w.place(seq+1)]
+	} else {
+		notes = m.notesIn(bag, command.Span{First: seq, End: seq + 1})
+	}
+	if len(notes) == 0 {
+		return 0
+	}
+	if notes[0].isShared {
+		return 1
+	}
+	var note wire.Note
+	if base.Decode(notes[0].Value, &note); isUntried(note) {
+		return 1
+	}
+	return triedNoteCost
 }

@@ -42,7 +42,7 @@ type Step struct {
 	// noteCost is that of all the picked tuples. inLast of them are from the last bag and may have a note. notes are the current bag's.
 	noteCost, inLast int
 	notes            machine.NoteLoad
-	notesOf          func(store.BagKey) machine.NoteLoad
+	machine          *machine.Machine
 	// searchEnd is when a batch that is not full goes as it is.
 	searchEnd time.Duration
 }
@@ -71,7 +71,7 @@ func (l *Leader) PickBatch(c *kernel.Call, s *Step, done func()) {
 	if len(s.Place.Cursor) == 0 {
 		s.Place.Replacements, s.Place.Moves = l.Machine.Replacements.Count(c.Space, c.Area.Whole(), query.Pattern), l.Machine.Moves.Count(c.Space)
 	}
-	s.pager, s.notesOf = l.newPager(c, s.Place.Cursor), l.Machine.NoteLoadOf
+	s.pager, s.machine = l.newPager(c, s.Place.Cursor), l.Machine
 	s.Query = query // A cursor does not say which priority is left out.
 	s.entered, s.tail, s.until = s.at.Bag, s.until, 0
 	l.walkOn(c, s, done)
@@ -105,7 +105,7 @@ func (s *Step) pick() {
 		if s.entered != s.at.Bag {
 			s.entered, s.tail = s.at.Bag, math.MaxUint64
 		}
-		s.notes = s.notesOf(s.at.Bag)
+		s.notes = s.machine.NoteLoadOf(s.at.Bag)
 		s.find(s.add)
 		if s.tail == math.MaxUint64 && !s.reader.Waiting() { // The bag is in memory now.
 			s.tail = s.shard.Bag(s.at.Bag).Tail
@@ -125,7 +125,9 @@ func (s *Step) add(seq uint64, match []byte) bool {
 		s.picked, s.bytes = append(s.picked, pickedSpans{bag: s.at.Bag}), s.bytes+len(s.at.Bag)
 		s.inLast = 0
 	}
-	if s.notes.CountIn(command.Span{First: seq, End: seq + 1}, 1) > 0 {
+	if s.notes.IsVague() {
+		s.noteCost += s.machine.NoteCostAt(s.at.Bag, seq)
+	} else if s.notes.CountIn(command.Span{First: seq, End: seq + 1}, 1) > 0 {
 		s.noteCost, s.inLast = s.noteCost+s.notes.Cost(s.inLast+1)-s.notes.Cost(s.inLast), s.inLast+1
 	}
 	if p := &s.picked[len(s.picked)-1]; len(p.spans) > 0 && p.spans[len(p.spans)-1].End == seq {
