@@ -10,4 +10,8 @@
 
 **Tests.** `TestATickDoesNotVisitTheRatesOfUnusedBags`, `TestTheLogHasOnlyWhatABookingChanges`.
 
-**What is left.** A booking and its answer still list every quota. So 1,000 unused ones take 0.3 to 0.4 cores, and the other space's writes took 2.8 times the processor time. The cost is spread evenly over measuring, encoding and adding up. The fix is to send only changes both ways, with one age for all the totals that have not changed. Leaving out a shard's empty spaces would not do, since its claims go by what the others hold. That changes the protocol, so `models/quota.pml` comes first. `bugs/reported/left/3166_unused_quotas_keep_nodes_busy.py` shows it.
+**The rest.** A booking and its answer still listed every quota, so 1,000 unused ones took 0.3 to 0.4 cores. From version 7 a shard sends a `Rebooking`, with only the allowances that are in use or whose sizes have changed. Its answer has those, the totals that have changed since the last answer, and one age for all the others. It confirms every size just as a whole booking does, so a quota is as exact as before. A write that waits is always listed, and so gets its own age. A keeper takes a `Rebooking` only right after its own answer, and otherwise asks for a whole booking. `models/rebooking.pml` checks that both sides then know what whole messages would tell them. Leaving out a shard's empty spaces would not have done, since its claims go by what the others hold.
+
+The machine has no one place at which a size changes. So after any entry, a booking compares the sizes of the spaces that the shard holds something of, and four times a second those of all. An idle shard compares none.
+
+`TestUnusedQuotasCostNothingAndStayExact` shows it. The cost is one more round trip after shard 0 changes its leader. Setting or ending a quota still makes each shard send one whole booking.

@@ -138,8 +138,10 @@ const (
 	KindSetPolicy   Kind = 148
 	KindAskPermits  Kind = 250
 	KindBorrowShare Kind = 251
+	KindRebooking   Kind = 252
 
 	KindPostAccounts Kind = 156
+	KindOvertake     Kind = 157
 
 	KindCheckPieces Kind = 108
 	KindCheckValues Kind = 109
@@ -177,6 +179,7 @@ var kinds = [Kinds]struct {
 	KindClose:       {empty: empty[Close], since: wire.Version1, cost: sized(Cost{Class: Ending, OutlivesCaller: true})},
 	KindAdvance:     {empty: empty[Advance], since: wire.Version1, cost: sized(Cost{Class: Ending})}, // Its take's reservation would run out.
 	KindDeliver:     {empty: empty[Deliver], since: wire.Version1},
+	KindOvertake:    {empty: empty[Overtake], since: wire.Version7},
 	KindDelivered:   {empty: empty[Delivered], since: wire.Version1},
 	KindExpire:      {empty: empty[Expire], since: wire.Version1},
 	KindKeep:        {empty: empty[Keep], since: wire.Version1},
@@ -283,6 +286,7 @@ var kinds = [Kinds]struct {
 
 	KindSetPolicy:   {empty: empty[SetPolicy], since: wire.Version6},
 	KindAskPermits:  {empty: empty[AskPermits], since: wire.Version6},
+	KindRebooking:   {empty: empty[Rebooking], since: wire.Version7},
 	KindBorrowShare: {empty: empty[BorrowShare], since: wire.Version7},
 
 	KindPostAccounts: {empty: empty[PostAccounts], since: wire.Version6},

@@ -118,3 +118,96 @@ func (z Delivered) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Overtake) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint32(o, z.From)
+	o = msgp.AppendUint64(o, z.After)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Numbers)))
+	for za0001 := range z.Numbers {
+		o = msgp.AppendUint64(o, z.Numbers[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Reports)))
+	for za0002 := range z.Reports {
+		o, err = z.Reports[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Reports", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Overtake) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.From, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	z.After, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Numbers")
+		return
+	}
+	if cap(z.Numbers) >= int(zb0002) {
+		z.Numbers = (z.Numbers)[:zb0002]
+	} else {
+		z.Numbers = make([]uint64, zb0002)
+	}
+	for za0001 := range z.Numbers {
+		z.Numbers[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Numbers", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Reports")
+		return
+	}
+	if cap(z.Reports) >= int(zb0003) {
+		z.Reports = (z.Reports)[:zb0003]
+	} else {
+		z.Reports = make([]Message, zb0003)
+	}
+	for za0002 := range z.Reports {
+		bts, err = z.Reports[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reports", za0002)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Overtake) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Numbers) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Reports {
+		s += z.Reports[za0002].Msgsize()
+	}
+	return
+}

@@ -34,6 +34,7 @@ func (*AskPermits) Kind() Kind { return KindAskPermits }
 func (c *AskPermits) space() uint64 { return c.Space }
 
 // BorrowShare asks a shard to lend Keeper its share of a wide bag's rate. It is Done, or gets None. It needs cluster version 7.
+// The answer's Stock is for how many milliseconds no other keeper has had that share.
 type BorrowShare struct {
 	Space     uint64
 	Signature string

@@ -12,7 +12,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple CountOn Measure Size Booking Booked Total FindTake
+//msgp:tuple CountOn Measure Size Booking Booked Rebooking Rebooked Total FindTake
 
 // CountOn counts about so many more Bytes of the tuples that a space had before cluster version 4.
 type CountOn struct {
@@ -54,20 +54,43 @@ func (c *Booking) ChangesSince(earlier *Booking) *Booking {
 	return changes
 }
 
-// After undoes ChangesSince. The result shares no memory with either.
-func (c *Booking) After(earlier *Booking) Booking {
-	whole := *c
+// Changes returns the sizes of a booking that has only those that differ.
+func (c *Booking) Changes() (changes Sizes, hasOnlyChanges bool) {
 	if len(c.Sizes) == 0 || c.Sizes[0] != (Size{}) {
-		whole.Sizes = slices.Clone(c.Sizes)
-		return whole
+		return nil, false
 	}
-	whole.Sizes = slices.Clone(earlier.Sizes)
-	for i, changes := 0, c.Sizes[1:]; i < len(whole.Sizes) && len(changes) > 0; i++ {
-		if whole.Sizes[i].Space == changes[0].Space {
-			whole.Sizes[i], changes = changes[0], changes[1:]
+	return c.Sizes[1:], true
+}
+
+// Change replaces some sizes, given in the same order. Each is first shown to changing, if that is set.
+func (s Sizes) Change(changes Sizes, changing func(old, size Size)) {
+	for i := 0; i < len(s) && len(changes) > 0; i++ {
+		if s[i].Space == changes[0].Space {
+			if changing != nil {
+				changing(s[i], changes[0])
+			}
+			s[i], changes = changes[0], changes[1:]
 		}
 	}
-	return whole
+}
+
+// Rebooking is a Booking of the same spaces as the one before, whose answer had Ledger as its Token and Version as its Count.
+// Its Sizes may leave out the spaces that are as they were. The answer's Body is a Rebooked. If the answer is None,
+// a Booking must follow. It needs cluster version 7.
+type Rebooking struct {
+	Shard           uint32
+	Term, Serial    uint64
+	Sizes           Sizes
+	Ledger, Version uint64
+}
+
+// Rebooked answers a Rebooking.
+type Rebooked struct {
+	// Spaces are those that it has listed, and those whose totals have changed. Each has three Totals, as in a Booking.
+	Spaces []uint64
+	Booked Booked
+	// AgeMillis is that of all the totals that are left out.
+	AgeMillis int64
 }
 
 // Booked answers a Booking.
@@ -116,6 +139,9 @@ func NotesOn(space uint64) uint64 { return space | 1<<63 }
 // UnderWayTo is the Space of the third Size. Its Bytes are the part of the first whose tuples are not known to be stored yet.
 func UnderWayTo(space uint64) uint64 { return space | 1<<62 }
 
+// OwnSpace is the space that one of a Booking's three sizes is for.
+func (s Size) OwnSpace() uint64 { return s.Space &^ NotesOn(UnderWayTo(0)) }
+
 // Sizes are of different spaces. As an answer, they are its Body.
 type Sizes []Size
 
@@ -131,7 +157,8 @@ type Size struct {
 
 //revive:disable:exported
 
-func (*CountOn) Kind() Kind  { return KindCountOn }
-func (*Measure) Kind() Kind  { return KindMeasure }
-func (*Booking) Kind() Kind  { return KindBooking }
-func (*FindTake) Kind() Kind { return KindFindTake }
+func (*CountOn) Kind() Kind   { return KindCountOn }
+func (*Measure) Kind() Kind   { return KindMeasure }
+func (*Booking) Kind() Kind   { return KindBooking }
+func (*Rebooking) Kind() Kind { return KindRebooking }
+func (*FindTake) Kind() Kind  { return KindFindTake }

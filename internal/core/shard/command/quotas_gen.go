@@ -298,6 +298,164 @@ func (z Measure) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Rebooked) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Spaces)))
+	for za0001 := range z.Spaces {
+		o = msgp.AppendUint64(o, z.Spaces[za0001])
+	}
+	o, err = z.Booked.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Booked")
+		return
+	}
+	o = msgp.AppendInt64(o, z.AgeMillis)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Rebooked) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Spaces")
+		return
+	}
+	if cap(z.Spaces) >= int(zb0002) {
+		z.Spaces = (z.Spaces)[:zb0002]
+	} else {
+		z.Spaces = make([]uint64, zb0002)
+	}
+	for za0001 := range z.Spaces {
+		z.Spaces[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spaces", za0001)
+			return
+		}
+	}
+	bts, err = z.Booked.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Booked")
+		return
+	}
+	z.AgeMillis, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "AgeMillis")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Rebooked) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Spaces) * (msgp.Uint64Size)) + z.Booked.Msgsize() + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Rebooking) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint32(o, z.Shard)
+	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendUint64(o, z.Serial)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sizes)))
+	for za0001 := range z.Sizes {
+		o, err = z.Sizes[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Sizes", za0001)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.Ledger)
+	o = msgp.AppendUint64(o, z.Version)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Rebooking) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+		return
+	}
+	z.Shard, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shard")
+		return
+	}
+	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Term")
+		return
+	}
+	z.Serial, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Serial")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sizes")
+		return
+	}
+	if cap(z.Sizes) >= int(zb0002) {
+		z.Sizes = (z.Sizes)[:zb0002]
+	} else {
+		z.Sizes = make(Sizes, zb0002)
+	}
+	for za0001 := range z.Sizes {
+		bts, err = z.Sizes[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sizes", za0001)
+			return
+		}
+	}
+	z.Ledger, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ledger")
+		return
+	}
+	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Rebooking) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Sizes {
+		s += z.Sizes[za0001].Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Size) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4

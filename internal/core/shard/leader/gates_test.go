@@ -125,7 +125,7 @@ var ungated = []command.Kind{
 	command.KindConverted, command.KindCountOn, command.KindDeleteValue, command.KindDelivered, command.KindDrop, command.KindDropPieces,
 	command.KindDropView, command.KindElapse, command.KindEndPuts, command.KindEnlist, command.KindExpire, command.KindForget,
 	command.KindGiveBack, command.KindGiveWay, command.KindIndex, command.KindKeep, command.KindMark, command.KindMarkTaken, command.KindMendValues,
-	command.KindNoteStage, command.KindObey, command.KindOpenView, command.KindPause, command.KindPostAccounts, command.KindPromote, command.KindPutOff,
+	command.KindNoteStage, command.KindObey, command.KindOpenView, command.KindOvertake, command.KindPause, command.KindPostAccounts, command.KindPromote, command.KindPutOff,
 	command.KindRecount, command.KindRedirect, command.KindRenew, command.KindRenumber, command.KindReportTaken, command.KindRespan,
 	command.KindSealPut, command.KindSetCap, command.KindSetPolicy, command.KindSpill, command.KindTried, command.KindTrim,
 	command.KindUnlist, command.KindVersion, command.KindWiden,

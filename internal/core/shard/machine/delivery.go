@@ -35,7 +35,9 @@ func (m *Machine) deliver(c *command.Deliver) uint64 {
 		case message.IsRecount():
 			m.Groups.HearRecount(c.From, message)
 		case message.IsGroupReport():
-			m.Groups.HearPostedReport(message, base.MessageID{From: c.From, Number: received})
+			if received > m.Outboxes.ReportsHeard(c.From) {
+				m.Groups.HearPostedReport(message, base.MessageID{From: c.From, Number: received})
+			}
 		case message.IsDisposal():
 			m.dispose(message)
 		case m.Dropped(message.Space):
@@ -51,4 +53,25 @@ func (m *Machine) deliver(c *command.Deliver) uint64 {
 	m.Outboxes.NoteReceived(c.From, received)
 	m.Groups.EndDelivery()
 	return received
+}
+
+// WouldOvertake reports whether some of the reports are the next that this shard has yet to hear.
+func (m *Machine) WouldOvertake(c *command.Overtake) bool {
+	heard := m.Outboxes.ReportsHeard(c.From)
+	return c.After <= heard && heard < c.Numbers[len(c.Numbers)-1]
+}
+
+// overtake returns the number up to which this shard has heard the reports of c's sender.
+func (m *Machine) overtake(c *command.Overtake) uint64 {
+	if m.WouldOvertake(c) {
+		for i, number := range c.Numbers {
+			if number > m.Outboxes.ReportsHeard(c.From) {
+				m.Groups.BeginMessage(c.From)
+				m.Groups.HearPostedReport(&c.Reports[i], base.MessageID{From: c.From, Number: number})
+				m.Outboxes.NoteOvertaken(c.From, number)
+			}
+		}
+		m.Groups.EndDelivery()
+	}
+	return m.Outboxes.ReportsHeard(c.From)
 }

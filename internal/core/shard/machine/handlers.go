@@ -35,6 +35,9 @@ func init() {
 		command.KindDeliver: answered(func(m m, c *command.Deliver, _ *command.Decision) command.Outcome {
 			return command.Outcome{Status: command.Done, Count: m.deliver(c)}
 		}),
+		command.KindOvertake: answered(func(m m, c *command.Overtake, _ *command.Decision) command.Outcome {
+			return command.Outcome{Status: command.Done, Count: m.overtake(c)}
+		}),
 
 		command.KindDelivered: plain(func(m m, c *command.Delivered) { m.Outboxes.Trim(c.To, c.Through) }),
 		command.KindAbandon:   plain(func(m m, c *command.Abandon) { m.Moves.Abandon(c) }),

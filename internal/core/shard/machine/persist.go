@@ -87,6 +87,7 @@ func (m *Machine) Save() {
 // saveFeatures has each feature save its own records, and collects its share of the ledger's.
 func (m *Machine) saveFeatures(r *ledgerRecord) {
 	r.Delivered, r.Losses, r.Running = m.Outboxes.Save()
+	r.Overtaken = m.Outboxes.SaveOvertaken()
 	r.Pending, r.Conversions, r.LastPending = m.Updates.Save()
 	g := m.Groups.Save()
 	r.Reports, r.Early, r.Taken, r.Marked, r.Recount = g.Reports, g.Early, g.Taken, g.Marked, g.Recount
@@ -107,6 +108,7 @@ func (m *Machine) saveFeatures(r *ledgerRecord) {
 // loadFeatures begins with the outboxes, since updates and groups hold messages there.
 func (m *Machine) loadFeatures(r *ledgerRecord) {
 	m.Outboxes.Load(r.Received, r.Delivered, r.Losses, r.Running)
+	m.Outboxes.LoadOvertaken(r.Overtaken)
 	m.Updates.Load(r.Pending, r.Conversions, r.LastPending)
 	m.Groups.Load(groups.Saved{Reports: r.Reports, Early: r.Early, Taken: r.Taken, Marked: r.Marked, Recount: r.Recount})
 	m.Requests.Load(r.Floor, r.Spilled, r.Kept)

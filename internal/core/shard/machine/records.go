@@ -135,6 +135,8 @@ type ledgerRecord struct {
 	// Kept and ClaimUsages are empty before version 5.
 	ClaimUsages []byte              `msg:"cu,omitempty"`
 	Kept        []base.SpaceCounter `msg:"ka,omitempty"`
+	// Overtaken is empty before version 7.
+	Overtaken []base.ShardCounter `msg:"ov,omitempty"`
 }
 
 // usageRecord is the store.Usage of a space.

@@ -362,8 +362,8 @@ func (z *endedRecords) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(48)
-	var zb0001Mask uint64 /* 48 bits */
+	zb0001Len := uint32(49)
+	var zb0001Mask uint64 /* 49 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -532,6 +532,10 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Kept == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
+	}
+	if z.Overtaken == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1028,6 +1032,18 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Kept[za0038].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Kept", za0038)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+			// string "ov"
+			o = append(o, 0xa2, 0x6f, 0x76)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Overtaken)))
+			for za0039 := range z.Overtaken {
+				o, err = z.Overtaken[za0039].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Overtaken", za0039)
 					return
 				}
 			}
@@ -1858,6 +1874,25 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "ov":
+			var zb0040 uint32
+			zb0040, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Overtaken")
+				return
+			}
+			if cap(z.Overtaken) >= int(zb0040) {
+				z.Overtaken = (z.Overtaken)[:zb0040]
+			} else {
+				z.Overtaken = make([]base.ShardCounter, zb0040)
+			}
+			for za0039 := range z.Overtaken {
+				bts, err = z.Overtaken[za0039].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Overtaken", za0039)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2023,6 +2058,10 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	s += 3 + msgp.BytesPrefixSize + len(z.ClaimUsages) + 3 + msgp.ArrayHeaderSize
 	for za0038 := range z.Kept {
 		s += z.Kept[za0038].Msgsize()
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0039 := range z.Overtaken {
+		s += z.Overtaken[za0039].Msgsize()
 	}
 	return
 }

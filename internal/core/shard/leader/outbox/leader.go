@@ -24,6 +24,7 @@ func New(term *kernel.Term, needs Needs) Leader {
 
 // Handlers serve the commands of this feature.
 var Handlers = kernel.Handlers[*Leader]{
-	command.KindCarry:   {Serve: kernel.Typed((*Leader).serveCarry)},
-	command.KindCarryOn: {Serve: kernel.Typed((*Leader).serveCarryOn)},
+	command.KindCarry:    {Serve: kernel.Typed((*Leader).serveCarry)},
+	command.KindCarryOn:  {Serve: kernel.Typed((*Leader).serveCarryOn)},
+	command.KindOvertake: {Serve: kernel.Typed((*Leader).serveOvertake)},
 }

@@ -33,7 +33,8 @@ type sender struct {
 	// isFull says that its last delivery was turned away for want of room.
 	isFull bool
 	// skip is the last call of sendSkip, or nil.
-	skip *link.Call
+	skip      *link.Call
+	overtaker overtaker
 }
 
 // Leader is a term's senders.
@@ -61,8 +62,10 @@ func (l *Leader) Stop() {
 			l.Links.Withdraw(delivery, nil)
 		}
 		l.stopAwaitingRuns(c)
-		if c.skip != nil {
-			l.Links.Withdraw(c.skip, nil)
+		for _, call := range [...]*link.Call{c.skip, c.overtaker.call} {
+			if call != nil {
+				l.Links.Withdraw(call, nil)
+			}
 		}
 	}
 }
@@ -247,7 +250,7 @@ func (l *Leader) Tick() {
 	l.active = slices.DeleteFunc(l.active, func(c *sender) bool {
 		l.logArrivals(c)
 		_, posted := l.Machine.Outboxes.Positions(c.shard)
-		isDelivering := c.arrived < posted || len(c.inFlight) > 0
+		isDelivering := c.arrived < posted || len(c.inFlight) > 0 || c.overtaker.call != nil
 		c.isActive, c.paused = isDelivering || len(c.running.messages) > 0, false
 		if c.isActive {
 			l.markDue(c)
@@ -255,6 +258,7 @@ func (l *Leader) Tick() {
 		}
 		if isDelivering {
 			l.watchForStall(c)
+			l.overtake(c)
 		} else {
 			c.stall = stall{since: l.Now()}
 		}

@@ -28,6 +28,7 @@ type Allowance struct {
 	granted int64
 	asks
 	handovers
+	listing
 
 	// keptElsewhere is what named takes keep on the other shards that are heard.
 	keptElsewhere int64
@@ -37,6 +38,8 @@ type Allowance struct {
 	// isUnsized is set from followedAt until heldElsewhere is first known, or until that has taken too long.
 	isUnsized  bool
 	followedAt time.Duration
+	// followedBefore is the serial of the first booking that can list it.
+	followedBefore uint64
 }
 
 // Grant is room that a write holds until it has been applied. The zero Grant holds none.
@@ -65,6 +68,7 @@ func (a *Allowance) add(g *Grant, bytes int64) {
 		g.Release()
 	}
 	g.from, g.bytes, a.granted = a, g.bytes+bytes, a.granted+bytes
+	a.wake()
 }
 
 // Spend adds room to g if the allowance has that much left, and no earlier write waits for it. A write of unknown size, with 0 bytes, must always ask.
@@ -145,7 +149,7 @@ func (a *Allowance) noteSized() {
 
 // recentSize has only what was heard lately, since another shard's outage must not keep a job from its worker.
 func (a *Allowance) recentSize() int64 {
-	if a.leader.isTooOldForClaims(a.heldAt) {
+	if a.leader.isTooOldForClaims(max(a.heldAt, a.leader.allHeldAt)) {
 		return a.stored()
 	}
 	return a.stored() + a.heldElsewhere

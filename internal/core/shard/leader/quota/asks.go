@@ -50,6 +50,7 @@ func (a *Allowance) Ask(w Write) { a.enqueue(&ask{Write: w}) }
 
 func (a *Allowance) enqueue(k *ask) {
 	k.since, a.waiting, a.leader.isDue = a.leader.Now(), append(a.waiting, k), true
+	a.wake()
 	a.leader.MarkDirty()
 }
 

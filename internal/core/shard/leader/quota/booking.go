@@ -33,6 +33,7 @@ type booker struct {
 	// silent are the shards that the last answer listed.
 	silent   []uint32
 	measures []waitingMeasure
+	rebooker
 }
 
 // renewal is one allowance's share in a booking.
@@ -49,8 +50,16 @@ func (l *Leader) NoteCatalog(version uint64) { l.catalog, l.isDue = version, tru
 // NoteChange follows a command that may have changed the space's size on this shard. a may be nil.
 func (a *Allowance) NoteChange() {
 	if a != nil {
-		own := a.own()
-		a.leader.isDue = a.leader.isDue || own > a.booked || own < a.booked-2*a.aheadBytes()
+		a.wake()
+		a.checkRoom()
+	}
+}
+
+// checkRoom calls for a booking if the allowance has too little room, or far too much.
+func (a *Allowance) checkRoom() {
+	if own := a.own(); own > a.booked || own < a.booked-2*a.aheadBytes() {
+		a.leader.isDue = true
+		a.wake()
 	}
 }
 
@@ -71,30 +80,51 @@ func (l *Leader) Flush() {
 	}
 	l.serial++
 	booking, renewals, catalog := &command.Booking{Shard: l.Shard, Term: l.term, Serial: l.serial}, []renewal(nil), l.catalog
-	for _, a := range l.all {
+	allowances, isWhole := l.toRenew()
+	for _, a := range allowances {
 		sizes := a.beginRenewal()
 		booking.Sizes, renewals = append(booking.Sizes, sizes[:]...), append(renewals, renewal{a, sizes[0].Bytes, a.confirmedBytes})
 	}
+	var asked command.Command = booking
+	if !isWhole {
+		asked = &command.Rebooking{Shard: l.Shard, Term: l.term, Serial: l.serial, Sizes: booking.Sizes, Ledger: l.ledgerID, Version: l.ledgerVersion}
+	}
 	l.isDue, l.bookedAt, l.listsSpaces = false, l.Now(), !l.IsIdle()
-	l.booking = l.Links.Call(bookingShard, booking, func(answer *command.Answer) {
-		if answer.Outcome.Status == command.Missed {
+	l.booking = l.Links.Call(bookingShard, asked, func(answer *command.Answer) {
+		l.booking, l.ledgerID = nil, 0
+		l.MarkDirty()
+		switch answer.Outcome.Status {
+		case command.Done:
+			l.endBooking(answer, renewals, isWhole, catalog)
+		case command.Missed:
 			l.passLaterTerm(answer.Outcome.Count)
+		case command.None:
+			l.isDue = true
 		}
-		var booked command.Booked
-		_, _ = booked.UnmarshalMsg(answer.Body) // A leader has encoded it, or has sent none.
-		if l.booking, l.silent = nil, booked.Silent; !booked.IsEarly {
-			l.bookedFor = catalog
-		}
+	})
+}
+
+func (l *Leader) endBooking(answer *command.Answer, renewals []renewal, isWhole bool, catalog uint64) {
+	var rebooked command.Rebooked
+	booked, serial := &rebooked.Booked, l.serial
+	if isWhole {
+		_, _ = booked.UnmarshalMsg(answer.Body) // A leader has encoded it.
+	} else {
+		_, _ = rebooked.UnmarshalMsg(answer.Body)
+	}
+	if l.silent = booked.Silent; !booked.IsEarly { // Otherwise all totals must be taken in again, changed or not.
+		l.bookedFor, l.ledgerID, l.ledgerVersion = catalog, answer.Token, answer.Outcome.Count
+	}
+	if isWhole {
 		for i, r := range renewals[:len(booked.Totals)/sizesPerSpace] {
 			if l.bySpace[r.space] == r.Allowance {
 				r.end([sizesPerSpace]command.Total(booked.Totals[sizesPerSpace*i:]), booked.IsEarly)
 			}
 		}
-		if answer.Outcome.Status == command.Done {
-			l.endMeasures(booking.Serial)
-		}
-		l.MarkDirty()
-	})
+	} else {
+		l.endRebooking(renewals, &rebooked, serial)
+	}
+	l.endMeasures(serial)
 }
 
 // sizesPerSpace counts a space's room, its command.NotesOn and its command.UnderWayTo.
@@ -107,10 +137,12 @@ func (a *Allowance) beginRenewal() [sizesPerSpace]command.Size {
 		ahead = a.aheadBytes()
 	}
 	a.lastWanted, a.booked = wanted, min(a.booked, wanted+ahead)
+	stored, kept := a.stored(), a.leader.Machine.Requests.KeptBytes(a.space)
+	a.noteListed(stored, kept, ahead)
 	return [...]command.Size{
 		{Space: a.space, Bytes: wanted + ahead, Ahead: ahead},
-		{Space: command.NotesOn(a.space), Bytes: a.leader.Machine.Requests.KeptBytes(a.space), Ahead: arrived},
-		{Space: command.UnderWayTo(a.space), Bytes: wanted - arrived - a.stored()},
+		{Space: command.NotesOn(a.space), Bytes: kept, Ahead: arrived},
+		{Space: command.UnderWayTo(a.space), Bytes: wanted - arrived - stored},
 	}
 }
 
@@ -128,7 +160,7 @@ func (r renewal) end(totals [sizesPerSpace]command.Total, isEarly bool) {
 	}
 	a.answerAsks()
 	a.sentBytes, a.confirmedBytes = a.sentBytes-r.handedOver, a.confirmedBytes-r.handedOver
-	a.NoteChange()
+	a.checkRoom()
 }
 
 // passLaterTerm has this leader book above a term that it has heard of, if it then proves to lead all the same.
@@ -153,7 +185,10 @@ func (l *Leader) answerMeasure(c *kernel.Call, asked *command.Measure) {
 	for i, size := range sizes {
 		if a := l.bySpace[size.Space]; a != nil {
 			sizes[i].Ahead = min(0, a.booked-a.own()-a.forAsks)
-			isBooked = isBooked && sizes[i].Ahead == 0
+			if sizes[i].Ahead != 0 {
+				isBooked = false
+				a.wake()
+			}
 		}
 	}
 	if isBooked || asked.Catalog == 0 {

@@ -78,6 +78,7 @@ func (a *Allowance) countSent(shard uint32) {
 func (a *Allowance) send(r *receiver, b batch) {
 	if b.bytes > 0 {
 		r.counted, r.underWay, a.sentBytes = max(r.counted, b.position), append(r.underWay, b), a.sentBytes+b.bytes
+		a.wake()
 	}
 }
 

@@ -45,7 +45,8 @@ func New(term *kernel.Term, number uint64, needs Needs) Leader {
 
 // Handlers serve the commands of this feature.
 var Handlers = kernel.Handlers[*Leader]{
-	command.KindMeasure: {Serve: (*Leader).Confirm, Confirmed: kernel.Typed((*Leader).answerMeasure)},
+	command.KindMeasure:   {Serve: (*Leader).Confirm, Confirmed: kernel.Typed((*Leader).answerMeasure)},
+	command.KindRebooking: {Serve: kernel.Typed((*Leader).serveRebooking)},
 	command.KindBooking: {
 		Serve: kernel.Typed((*Leader).serveBooking), Confirmed: kernel.Typed((*Leader).bookingConfirmed), Applied: (*Leader).bookingApplied,
 	},
@@ -62,19 +63,24 @@ func (l *Leader) Follow(space uint64, quota policy.Quota) {
 	a := l.bySpace[space]
 	switch l.isDue = true; {
 	case quota.Bytes > 0 && a != nil:
+		if a.limit != quota.Bytes {
+			a.wake()
+		}
 		a.limit = quota.Bytes
 	case quota.Bytes > 0:
 		a = &Allowance{leader: l, space: space, name: quota.SpaceName, limit: quota.Bytes, elsewhere: command.Total{IsPartial: true}}
 		a.left = map[uint64]*ask{}
-		a.isUnsized, a.followedAt = l.shards() > 1, l.Now()
+		a.isUnsized, a.followedAt, a.followedBefore = l.shards() > 1, l.Now(), l.serial+1
 		for _, shard := range l.Machine.Outboxes.Destinations() {
 			a.countSent(shard)
 		}
-		l.bySpace[space], l.all = a, append(l.all, a)
-		slices.SortFunc(l.all, func(a, b *Allowance) int { return cmp.Compare(a.space, b.space) })
+		at, _ := slices.BinarySearchFunc(l.all, space, func(other *Allowance, space uint64) int { return cmp.Compare(other.space, space) })
+		l.bySpace[space], l.all, l.hasOtherSpaces = a, slices.Insert(l.all, at, a), true
+		a.wake()
 	case a != nil:
 		delete(l.bySpace, space)
-		l.all = slices.DeleteFunc(l.all, func(other *Allowance) bool { return other == a })
+		isEnded := func(other *Allowance) bool { return other == a }
+		l.all, l.awake, l.hasOtherSpaces = slices.DeleteFunc(l.all, isEnded), slices.DeleteFunc(l.awake, isEnded), true
 		a.stopHandovers()
 		a.endAsks()
 	}
@@ -83,12 +89,9 @@ func (l *Leader) Follow(space uint64, quota policy.Quota) {
 // Tick books from time to time, since that is how a leader hears of the others.
 func (l *Leader) Tick() {
 	if !l.IsIdle() {
-		l.isDue = l.isDue || l.Now()-l.bookedAt >= l.scaled(bookEvery)
+		l.isDue = l.isDue || l.Now()-l.sweptAt >= l.scaled(bookEvery)
 	}
-	for _, a := range l.all {
-		if a.sentBytes == 0 && len(a.waiting)+len(a.left) == 0 && !a.isUnsized {
-			continue
-		}
+	for _, a := range l.awake {
 		a.handOver()
 		a.tickAsks()
 		if l.isTooOldForClaims(a.followedAt) {

@@ -1,157 +1,181 @@
 package quota
 
 import (
+	"container/list"
 	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// The leader of bookingShard adds up what all shards have booked. A booking is answered only once it is in the log, so
-// the next leader knows the room of a shard that it never hears.
+// bookingSilence is how long after its last booking a shard's size is only an upper bound.
+const bookingSilence = 4 * bookEvery
 
-const (
-	bookingShard = 0
-	// bookingSilence is how long after its last booking a shard's size is only an upper bound.
-	bookingSilence = 4 * bookEvery
-)
-
-// ledger has the latest booking of each shard, applied or not.
+// ledger adds up the latest booking of each shard, applied or not. Its work goes by what changes, and not by the number of spaces.
 type ledger struct {
+	// id tells this ledger from those of other terms.
+	id      uint64
 	byShard []heardBooking
-	bySpace map[uint64]spaceTotal
-	// silent are the shards that had long been unheard at reviewedAt.
-	silent     []uint32
-	reviewedAt time.Duration
-	// isEarly is set if some of those have booked room with an earlier leader, and have not had long since beganAt.
+	bySpace map[uint64]*spaceTotal
+	// changed has the totals in the order of their last changes, which version counts.
+	changed list.List
+	version uint64
+
+	// silent are the shards that had long been unheard at reviewedAt. Every other that has booked any bytes was heard since heardSince.
+	silent                 []uint32
+	reviewedAt, heardSince time.Duration
+	// isEarly is set if some of the silent have booked room with an earlier leader, and have not had long since beganAt.
 	isEarly bool
 	beganAt time.Duration
 }
 
 type heardBooking struct {
+	// The ledger owns its Sizes, of which holdings have bytes.
 	command.Booking
+	holdings int
 	// heardAt is zero for one that an earlier leader has logged.
-	heardAt time.Duration
+	heardAt  time.Duration
+	isSilent bool
 }
 
 type spaceTotal struct {
-	bytes, ahead int64
-	// shards counts those whose bookings list the space.
-	shards int64
-	// At the last review, silent bytes were of silent shards. Every other shard that has any was heard since heardSince.
-	silent     int64
-	heardSince time.Duration
+	space uint64
+	// silent is the part of bytes that is of silent shards.
+	bytes, ahead, silent int64
+	// shards counts those whose bookings list the space, and byShard has their sizes that are not zero.
+	shards  int64
+	byShard map[uint32]command.Size
+	// At agedAt, every shard that has bytes and is not silent had been heard since heardSince.
+	agedAt, heardSince time.Duration
+	version            uint64
+	place              *list.Element
 }
 
-func (g *ledger) enter(booking heardBooking) {
-	added, removed := booking.Sizes, g.byShard[booking.Shard].Sizes
-	for ; len(added) > 0 && len(removed) > 0; added, removed = added[1:], removed[1:] {
-		if added[0] != removed[0] { // Most spaces are as they were.
-			g.add(added[:1], 1)
-			g.add(removed[:1], -1)
+// enter takes in a booking, which may have only changes.
+func (g *ledger) enter(booking *command.Booking, heardAt time.Duration) {
+	shard, heard := booking.Shard, &g.byShard[booking.Shard]
+	g.setSilent(shard, heardAt == 0)
+	heard.Shard, heard.Term, heard.Serial, heard.heardAt = shard, booking.Term, booking.Serial, heardAt
+	replace := func(old, size command.Size) {
+		if old != size { // Most spaces are as they were.
+			g.add(shard, old, -1)
+			g.add(shard, size, 1)
 		}
 	}
-	g.add(added, 1)
-	g.add(removed, -1)
-	g.byShard[booking.Shard] = booking
+	if changes, hasOnlyChanges := booking.Changes(); hasOnlyChanges {
+		heard.Sizes.Change(changes, replace)
+		return
+	}
+	added, removed := booking.Sizes, heard.Sizes
+	for ; len(added) > 0 && len(removed) > 0; added, removed = added[1:], removed[1:] {
+		replace(removed[0], added[0])
+	}
+	for _, size := range removed {
+		g.add(shard, size, -1)
+	}
+	for _, size := range added {
+		g.add(shard, size, 1)
+	}
+	heard.Sizes = append(heard.Sizes[:0], booking.Sizes...)
 }
 
-func (g *ledger) add(sizes command.Sizes, sign int64) {
-	for _, size := range sizes {
-		total := g.bySpace[size.Space]
-		total.bytes, total.ahead, total.shards = total.bytes+sign*size.Bytes, total.ahead+sign*size.Ahead, total.shards+sign
-		if g.bySpace[size.Space] = total; total.shards == 0 {
-			delete(g.bySpace, size.Space)
+// add may count a shard's new size of a space before it takes off the old one.
+func (g *ledger) add(shard uint32, size command.Size, sign int64) {
+	total, heard := g.bySpace[size.Space], &g.byShard[shard]
+	if total == nil {
+		total = &spaceTotal{space: size.Space, byShard: map[uint32]command.Size{}}
+		g.bySpace[size.Space], total.place = total, g.changed.PushBack(total)
+	}
+	total.bytes, total.ahead, total.shards = total.bytes+sign*size.Bytes, total.ahead+sign*size.Ahead, total.shards+sign
+	if heard.isSilent {
+		total.silent += sign * size.Bytes
+	}
+	if size.Bytes != 0 {
+		heard.holdings += int(sign)
+	}
+	own := total.byShard[shard]
+	if own.Bytes, own.Ahead = own.Bytes+sign*size.Bytes, own.Ahead+sign*size.Ahead; own == (command.Size{}) {
+		delete(total.byShard, shard)
+	} else {
+		total.byShard[shard] = own
+	}
+	if g.noteChange(total); total.shards == 0 {
+		delete(g.bySpace, size.Space)
+		g.changed.Remove(total.place)
+	}
+}
+
+func (g *ledger) noteChange(total *spaceTotal) {
+	g.version++
+	total.version = g.version
+	g.changed.MoveToBack(total.place)
+}
+
+func (g *ledger) setSilent(shard uint32, isSilent bool) {
+	heard := &g.byShard[shard]
+	if heard.isSilent == isSilent {
+		return
+	}
+	heard.isSilent = isSilent
+	for _, size := range heard.Sizes {
+		if size.Bytes == 0 {
+			continue
 		}
+		total := g.bySpace[size.Space]
+		if isSilent {
+			total.silent += size.Bytes
+		} else {
+			total.silent -= size.Bytes
+		}
+		g.noteChange(total)
 	}
 }
 
 // review finds out how old the totals are. Later bookings can only make them newer than it says.
 func (g *ledger) review(now, silence time.Duration) {
-	g.silent, g.reviewedAt, g.isEarly = g.silent[:0], now, false
-	for space, total := range g.bySpace {
-		total.silent, total.heardSince = 0, now
-		g.bySpace[space] = total
-	}
-	for shard := range g.byShard {
-		booking := &g.byShard[shard]
-		isSilent := booking.heardAt == 0 || now-booking.heardAt > silence
-		if isSilent {
-			g.silent = append(g.silent, uint32(shard))
+	g.silent, g.reviewedAt, g.heardSince, g.isEarly = g.silent[:0], now, now, false
+	for shard := range uint32(len(g.byShard)) {
+		heard := &g.byShard[shard]
+		if g.setSilent(shard, heard.heardAt == 0 || now-heard.heardAt > silence); heard.isSilent {
+			g.silent = append(g.silent, shard)
+			g.isEarly = g.isEarly || heard.holdings > 0 && now-g.beganAt <= silence
+		} else if heard.holdings > 0 {
+			g.heardSince = min(g.heardSince, heard.heardAt)
 		}
-		for _, size := range booking.Sizes {
-			if size.Bytes == 0 {
-				continue
+	}
+}
+
+func ageMillis(since, now time.Duration) int64 { return (now - since).Milliseconds() + 1 }
+
+// totalBeside is what the other shards have booked for a space that this one lists.
+func (g *ledger) totalBeside(shard uint32, space uint64, now time.Duration) command.Total {
+	total := g.bySpace[space]
+	if total == nil {
+		return command.Total{IsPartial: true}
+	}
+	if total.agedAt != g.reviewedAt {
+		total.agedAt, total.heardSince = g.reviewedAt, now
+		for holder, size := range total.byShard {
+			if heard := &g.byShard[holder]; size.Bytes != 0 && !heard.isSilent {
+				total.heardSince = min(total.heardSince, heard.heardAt)
 			}
-			total := g.bySpace[size.Space]
-			if isSilent {
-				total.silent += size.Bytes
-				g.isEarly = now-g.beganAt <= silence
-			} else {
-				total.heardSince = min(total.heardSince, booking.heardAt)
-			}
-			g.bySpace[size.Space] = total
 		}
 	}
-}
-
-func (g *ledger) totalsBeside(booking *command.Booking, now time.Duration) []command.Total {
-	totals := make([]command.Total, 0, len(booking.Sizes))
-	for _, own := range booking.Sizes {
-		total := g.bySpace[own.Space]
-		totals = append(totals, command.Total{
-			Bytes: total.bytes - own.Bytes, Ahead: total.ahead - own.Ahead, IsPartial: int(total.shards) < len(g.byShard),
-			Silent: total.silent, AgeMillis: (now - total.heardSince).Milliseconds() + 1,
-		})
-	}
-	return totals
-}
-
-// serveBooking works out the answer at once, so that of two bookings only the later sees the other.
-func (l *Leader) serveBooking(c *kernel.Call, asked *command.Booking) {
-	g, view := &l.ledger, l.Links.View()
-	if g.byShard == nil {
-		g.byShard, g.bySpace, g.beganAt = make([]heardBooking, view.Shards), map[uint64]spaceTotal{}, l.Now()
-		for _, logged := range l.Machine.Bookings() {
-			g.enter(heardBooking{Booking: logged})
-		}
-	}
-	latest := g.byShard[asked.Shard].Booking
-	if asked.IsBefore(&latest) {
-		c.Answer(command.Outcome{Status: command.Missed, Count: latest.Term})
-		return
-	}
-	g.enter(heardBooking{*asked, l.Now()})
-	if g.reviewedAt == 0 || l.Now()-g.reviewedAt >= bookEvery/4*view.TimeoutScale() {
-		g.review(l.Now(), bookingSilence*view.TimeoutScale())
-	}
-	booked := &command.Booked{Totals: g.totalsBeside(asked, l.Now()), Silent: g.silent, IsEarly: g.isEarly}
-	c.Note = &command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: wire.Append(nil, booked)}
-	applied := l.Machine.Booking(asked.Shard)
-	switch isSettled := repeats(&latest, applied); {
-	case isSettled && repeats(asked, latest):
-		l.Confirm(c)
-	case isSettled && l.Machine.Version() >= wire.Version7: // Whatever is still in the log leaves the booking as it is now.
-		c.Become(asked.ChangesSince(&applied))
-		fallthrough
-	default:
-		l.Propose(c)
+	own := total.byShard[shard]
+	return command.Total{
+		Bytes: total.bytes - own.Bytes, Ahead: total.ahead - own.Ahead, IsPartial: int(total.shards) < len(g.byShard),
+		Silent: total.silent, AgeMillis: ageMillis(total.heardSince, now),
 	}
 }
 
-func repeats(booking *command.Booking, earlier command.Booking) bool {
-	return booking.Term == earlier.Term && slices.Equal(booking.Sizes, earlier.Sizes)
-}
-
-// bookingConfirmed also sees this leader's own bookings. See passLaterTerm.
-func (l *Leader) bookingConfirmed(c *kernel.Call, booking *command.Booking) {
-	if c.Note == nil {
-		l.term = max(l.term, booking.Term+1)
-	} else {
-		c.Reply(c.Note.(*command.Answer))
+// spacesToTell returns, in order, those that a shard has listed, and those whose totals have changed since a version.
+func (g *ledger) spacesToTell(listed command.Sizes, version uint64) (spaces []uint64) {
+	for _, size := range listed {
+		spaces = append(spaces, size.OwnSpace())
 	}
+	for place := g.changed.Back(); place != nil && place.Value.(*spaceTotal).version > version; place = place.Prev() {
+		spaces = append(spaces, command.Size{Space: place.Value.(*spaceTotal).space}.OwnSpace())
+	}
+	slices.Sort(spaces)
+	return slices.Compact(spaces)
 }
-
-func (l *Leader) bookingApplied(c *kernel.Call, _ command.Outcome) { c.Reply(c.Note.(*command.Answer)) }

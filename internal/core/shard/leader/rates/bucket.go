@@ -15,6 +15,8 @@ const longestDebt = 5 * time.Second
 type bucket struct {
 	level    float64
 	filledAt time.Duration
+	// fullAt is when it last had a whole permit, or got its rate.
+	fullAt time.Duration
 	// asks are served in turn.
 	asks []waitingAsk
 }
@@ -35,6 +37,9 @@ type grant struct {
 // fill adds what the bucket has gained by now, and what has come back.
 func (l *Leader) fill(b *bag, returned int64) {
 	now := l.Now()
+	if b.bucket.level >= 1 {
+		b.bucket.fullAt = now
+	}
 	if b.PerSecond > 0 {
 		perSecond := b.PerSecond * l.shareOf(b)
 		most := 1 + perSecond*bucketTime.Seconds()
@@ -77,7 +82,7 @@ func (l *Leader) giveOut(b *bag) {
 	for l.fill(b, 0); len(k.asks) > 0 && k.level >= 1; k.asks = kernel.DropFirst(k.asks) {
 		ask := k.asks[0]
 		count := min(ask.command().Jobs, max(uint64(k.level)/uint64(len(k.asks)), 1))
-		k.level -= float64(count)
+		k.level, k.fullAt = k.level-float64(count), l.Now()
 		l.granted[ask.call] = grant{b, count, l.Now() - ask.since}
 		l.needs.AfterBarrier(ask.call)
 	}

@@ -96,6 +96,9 @@ func (l *Leader) Follow(space uint64, rates []policy.Rate) {
 			}
 		}
 		l.fill(b, 0)
+		if b.PerSecond != rate.PerSecond {
+			b.bucket.fullAt, b.borrowed.idleRenewAt = l.Now(), 0
+		}
 		b.Rate, kept[b] = rate, true
 		l.wake(b)
 	}

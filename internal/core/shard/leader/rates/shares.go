@@ -16,6 +16,12 @@ import (
 // The keeper is the home. While that is silent, a shard asks the next one after it that answers, which then borrows too.
 // A lender prefers the keeper that comes first in that order, so the shares go back once the home does.
 
+// A slow bucket that nobody asks would so borrow for hours. Instead, a lender says how long its share has been free of
+// other keepers, and the home counts the time between two loans afterwards. It then needs only a few loans for each permit.
+
+// idleLoansPerPermit bounds what an unused bucket loses when a lender's leader changes.
+const idleLoansPerPermit = 16
+
 // A keeper counts a loan for loanTime from its request, and asks again after renewAfter. The lender allows for a faster clock.
 const (
 	loanTime, renewAfter = 1500 * time.Millisecond, 400 * time.Millisecond
@@ -27,6 +33,8 @@ type ownShare struct {
 	keeper    uint32
 	isUnknown bool
 	endAt     time.Duration
+	// keeperSince is when the last promise to any other keeper ended.
+	keeperSince time.Duration
 	// preferred is the first keeper in the order that has asked, and counts until preferredUntil.
 	preferred      uint32
 	preferredUntil time.Duration
@@ -40,6 +48,8 @@ type borrowed struct {
 	countUntil time.Duration
 	// neededUntil is a while after the last ask for permits.
 	neededUntil time.Duration
+	// idleRenewAt is when it next borrows if it is not needed.
+	idleRenewAt time.Duration
 }
 
 type loan struct {
@@ -84,9 +94,11 @@ func (l *Leader) wantsLoans(b *bag) bool {
 // borrow renews the loans of a shared bag.
 func (l *Leader) borrow(b *bag) {
 	k, now := &b.borrowed, l.Now()
-	if !l.wantsLoans(b) || !l.isShared(b) {
+	isIdle := l.Shard == b.Home && now >= k.neededUntil && b.PerSecond*idleLoansPerPermit*renewAfter.Seconds() < 1
+	if !l.wantsLoans(b) || isIdle && now < k.idleRenewAt || !l.isShared(b) {
 		return
 	}
+	k.idleRenewAt = now + time.Duration(min(1/b.PerSecond/idleLoansPerPermit, time.Hour.Seconds())*float64(time.Second))
 	if k.loans == nil {
 		k.loans = make([]loan, l.Links.View().Shards)
 	}
@@ -95,18 +107,29 @@ func (l *Leader) borrow(b *bag) {
 		if each.asking != nil || now < each.renewAt {
 			continue
 		}
-		settle := func(isLent bool) {
+		settle := func(isLent bool, freeFor time.Duration) {
 			if each.asking = nil; isLent {
 				l.fill(b, 0)
+				l.fillGap(b, max(each.endAt, l.Now()-freeFor+freeFor/50), now)
 				each.endAt, k.countUntil = now+loanTime, 0
 			}
 		}
 		if each.renewAt = now + renewAfter; lender == l.Shard { // Its grants pass the barrier anyway.
-			settle(l.lend(b, l.Shard))
+			isLent := l.lend(b, l.Shard)
+			settle(isLent, now-b.ownShare.keeperSince)
 			continue
 		}
 		request := &command.BorrowShare{Space: b.key.Space(), Signature: b.Signature, Keeper: l.Shard}
-		each.asking = l.Links.Call(lender, request, func(a *command.Answer) { settle(a.Outcome.Status == command.Done) })
+		each.asking = l.Links.Call(lender, request, func(a *command.Answer) {
+			settle(a.Outcome.Status == command.Done, time.Duration(a.Stock)*time.Millisecond)
+		})
+	}
+}
+
+// fillGap gives the home's bucket what one share has earned between two loans, as far as the bucket had room for it then.
+func (l *Leader) fillGap(b *bag, from, to time.Duration) {
+	if gap := to - max(from, b.bucket.fullAt); gap > 0 && l.Shard == b.Home && b.bucket.level < 1 {
+		b.bucket.level = min(b.bucket.level+b.PerSecond*gap.Seconds()/float64(l.Links.View().Shards), 1)
 	}
 }
 
@@ -121,13 +144,16 @@ func (l *Leader) stopBorrowing(b *bag) {
 
 func (l *Leader) serveBorrow(c *kernel.Call, asked *command.BorrowShare) {
 	if b := l.byBag[l.keyOf(asked.Space, asked.Signature)]; b != nil && l.lend(b, asked.Keeper) {
+		c.Note = l.Now() - b.ownShare.keeperSince
 		l.needs.AfterBarrier(c)
 	} else {
 		c.Answer(command.Outcome{Status: command.None})
 	}
 }
 
-func (*Leader) answerBorrow(c *kernel.Call) { c.Answer(command.Outcome{Status: command.Done}) }
+func (*Leader) answerBorrow(c *kernel.Call) {
+	c.Reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Stock: uint64(c.Note.(time.Duration).Milliseconds())})
+}
 
 // lend reports whether a keeper may count this shard's share. One that this shard cannot ask for permits may not.
 func (l *Leader) lend(b *bag, keeper uint32) bool {
@@ -137,8 +163,11 @@ func (l *Leader) lend(b *bag, keeper uint32) bool {
 		return false
 	}
 	s.preferred, s.preferredUntil = keeper, now+loanTime
-	if now < s.endAt && (s.isUnknown || s.keeper != keeper) {
-		return false
+	if s.isUnknown || s.keeper != keeper {
+		if now < s.endAt {
+			return false
+		}
+		s.keeperSince = s.endAt
 	}
 	s.keeper, s.isUnknown, s.endAt = keeper, false, now+promiseTime
 	return true

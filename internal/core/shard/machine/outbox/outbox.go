@@ -33,6 +33,8 @@ type State struct {
 	byShard map[uint32]*outbox
 	// lastReceived has the number of the last message stored from each shard.
 	lastReceived map[uint32]uint64
+	// overtaken is explained in overtaking.go.
+	overtaken map[uint32]uint64
 	// holds count what keeps each shard's messages running here, in the order of the messages.
 	holds map[uint32][]messageCount
 	// losses are oldest first.

@@ -1,5 +1,5 @@
-"""A last job "appears a moment after the last member's finish". The disk of its shard is nearly full, and has refused the result of
-an unrelated job on the members' shard. The members' reports wait behind that result. With CONTROL=1 there is no such result."""
+"""A wait for a group's members ends once they are finished. The disk of the last job's shard is nearly full, and has refused the result of
+an unrelated job on the members' shard. The members' reports stay in the outbox behind that result. With CONTROL=1 there is no such result."""
 
 from placed import *
 
@@ -23,4 +23,6 @@ with Cluster(nodes=5, shards=16, dirs={0: disk / "node"}) as c:
         h.post("finish", claim=claim, tuples=[[result, 0]], timeout_ms=2000)
     h.must("finish", claim=h.must("claim", pattern=[member, INT])["claim"])
     claimed = h.post("claim", pattern=[last, INT], timeout_ms=10000)
-    verdict(claimed[0] == 200, f"the only member is finished; claim of the last job: {claimed}")
+    assert claimed[0] == 200, claimed
+    waited = h.post("wait", pattern=[member, INT], timeout_ms=10000)
+    verdict(waited[0] == 200, f"the only member is finished; a wait for it: {waited}")
