@@ -44,8 +44,10 @@ func (l *Links) admit(call *Call) {
 }
 
 func (s *stream) count(call *Call, in *roundCalls, sign int) {
-	s.flight.used[call.Class] += sign * call.Units
-	s.window.used[call.Class] += sign * call.Units
+	for _, used := range [...]*costs{&s.flight.used, &s.window.used} {
+		used[call.Class] += sign * call.Units
+		used[pieces] += sign * call.PieceUnits
+	}
 	if call.MayPark {
 		in.mayPark[call.Class] += sign * call.Units
 	} else {
@@ -126,6 +128,7 @@ func (l *Links) setAsideIfLate(s *stream) {
 		own := l.newWindow(s.window.node, max(min(s.flight.used.total(), s.window.size), leastWindow))
 		own.isPrivate, own.clearAt, own.isNodeBusy = true, s.window.clearAt, s.window.isNodeBusy
 		own.bulkYields, own.bulkHalvings = s.window.bulkYields, mostBulkHalvings
+		own.trickle = trickleFor(lateAfter)
 		l.setWindow(s, own)
 	}
 }

@@ -19,7 +19,8 @@ import (
 // leaves the delay as it was. If the delay grows too, the calls are queueing for a disk or a network, and had better wait here.
 //
 // Loads get only a floor of the window while the node has small requests. Those share its disk and its connections, and every
-// gateway has such a floor. So it shrinks, down to one call, for as long as calls take far longer than they can.
+// gateway has such a floor. So it shrinks for as long as calls take far longer than they can. But it keeps a trickle, which is
+// too little to explain that delay. Loads and moves would otherwise go one in each round on a node that is slow for another reason.
 
 // The sizes of a window.
 var leastWindow, usualWindow, ampleWindow = threshold.Of(128, 2), threshold.Of(1024, 4), threshold.Of(8192, 16)
@@ -31,6 +32,8 @@ const (
 	floorShare = 8
 	// The floor of loads is halved at most so often.
 	mostBulkHalvings = 6
+	// A trickle is one unit for each trickleGap of the delay, up to mostTrickle. Those suit disks and networks, so tests keep them.
+	trickleGap, mostTrickle = 2 * time.Millisecond, 256
 	// A size that is not being used loses 1/lapseTicks of itself in each tick.
 	lapseTicks = 128
 	// heldCallBytes is about the memory of a call and its request, apart from their tuples.
@@ -58,12 +61,16 @@ type window struct {
 	// bulkHalvings shrink that floor. leastDelay is about the shortest recent one, which distance or an idle disk explains.
 	bulkHalvings int
 	leastDelay   time.Duration
+	// trickle is the room that loads have whatever their floor.
+	trickle int
 	// isPrivate is set on the window of a late stream.
 	isPrivate bool
 }
 
-// costs has a sum for each class.
-type costs [Classes]int
+// costs has a sum for each class, and then that of the calls' PieceUnits.
+type costs [pieces + 1]int
+
+const pieces = Classes
 
 func (c *costs) total() int { return c[Ending] + c[Plain] + c[Bulk] }
 
@@ -117,6 +124,9 @@ func (w *window) holdsCallsUpTo(class Class) bool {
 func (w *window) hasRoomFor(class Class) bool {
 	size, yields := w.size, false
 	if class == Bulk {
+		if w.used[Bulk]+w.used[pieces] < w.trickle {
+			return true
+		}
 		size, yields = min(size, ampleWindow), w.bulkYields
 	}
 	if yields {
@@ -195,11 +205,15 @@ func (w *window) resize(began, now time.Duration, load command.NodeLoad) {
 	default:
 		w.grow(w.size/8 + step)
 	}
+	if !w.isNodeBusy && w.fullAt > 0 { // Rounds that are slow for another reason would take seconds to grow it that far.
+		w.size = max(w.size, min(w.trickle, w.fullAt+w.held[Ending].size+w.held[Plain].size))
+	}
 	w.size, w.resizedAt, w.fullAt = max(w.size, leastWindow), now, 0
 }
 
 func (w *window) resizeBulkFloor(delay time.Duration) {
 	const forgetting = 64
+	w.trickle = trickleFor(delay)
 	if w.leastDelay += (delay - w.leastDelay) / forgetting; w.resizedAt == 0 || delay < w.leastDelay {
 		w.leastDelay = delay
 	}
@@ -210,6 +224,8 @@ func (w *window) resizeBulkFloor(delay time.Duration) {
 		w.bulkHalvings = max(w.bulkHalvings-1, 0)
 	}
 }
+
+func trickleFor(delay time.Duration) int { return min(int(delay/trickleGap), mostTrickle) }
 
 // grow leaves a window alone that has held nothing back. Loads that are kept to their floor take it only to ampleWindow.
 func (w *window) grow(by int) {

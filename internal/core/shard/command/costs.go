@@ -1,6 +1,9 @@
 package command
 
-import "github.com/shardline/shardline/internal/core/threshold"
+import (
+	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/limits"
+)
 
 // Class is how soon a call goes when its window is full.
 type Class uint8
@@ -23,7 +26,9 @@ func (c Class) String() string { return [...]string{"ending", "plain", "bulk"}[c
 type Cost struct {
 	// Units counts small calls. A call that costs none never waits.
 	Units int
-	Class Class
+	// PieceUnits is the size of the piece of a value that a load writes or reads. Units leaves it out, since turns and leaders pace those.
+	PieceUnits int
+	Class      Class
 	// MayPark is set if the leader may keep the call unanswered at no cost, as it does a blocked take.
 	MayPark bool
 	// OutlivesCaller is set if the call is sent even though it was withdrawn while it waited.
@@ -64,9 +69,13 @@ func costOfWrite(_ Command, bytes int) Cost {
 
 func costOfGetPiece(c Command, bytes int) Cost {
 	if get := c.(*GetPiece); !get.OnlyChecks && get.Value.Size >= uint64(BulkBytes) {
-		return Cost{Units: unitsOf(bytes), Class: Bulk}
+		return Cost{Units: unitsOf(bytes), PieceUnits: int(min(get.Value.Size, limits.PieceBytes)) / BytesPerUnit, Class: Bulk}
 	}
 	return Cost{Units: unitsOf(bytes), Class: Plain}
+}
+
+func costOfPutPiece(c Command, bytes int) Cost {
+	return Cost{Units: unitsOf(bytes), PieceUnits: PieceBytes(c) / BytesPerUnit, Class: Bulk}
 }
 
 func costOfSettle(c Command, bytes int) Cost {

@@ -292,7 +292,7 @@ var kinds = [Kinds]struct {
 	KindPostAccounts: {empty: empty[PostAccounts], since: wire.Version6},
 
 	KindBeginPut:    {empty: empty[BeginPut], since: wire.Version4, cost: costOfWrite, grows: ByPieces, size: sizeOfPut},
-	KindPutPiece:    {empty: empty[PutPiece], since: wire.Version4, cost: sized(Cost{Class: Bulk}), grows: ByPieces, size: sizeOfPiece},
+	KindPutPiece:    {empty: empty[PutPiece], since: wire.Version4, cost: costOfPutPiece, grows: ByPieces, size: sizeOfPiece},
 	KindSealPut:     {empty: empty[SealPut], since: wire.Version4, cost: sized(Cost{Class: Ending})},
 	KindDeleteValue: {empty: empty[DeleteValue], since: wire.Version4, cost: sized(Cost{Class: Ending})},
 	KindDropPieces:  {empty: empty[DropPieces], since: wire.Version4},
