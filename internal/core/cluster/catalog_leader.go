@@ -89,8 +89,8 @@ type reportingMember struct {
 	sound, diskFull, damaged, unstored bool
 	room                               placement.Room
 	crowds                             []topology.Crowd
-	// leads is set if it leads some group and means to go on.
-	leads bool
+	// isWilling is set if it can lead, and leads if it also does.
+	isWilling, leads bool
 	// supports and marked are cluster versions, from its last report.
 	supports, marked uint32
 	// version and cursor are as far as it has been told.
@@ -216,8 +216,9 @@ func (o *catalogLeadership) hear(from NodeID, m *report) {
 		o.members[from] = a
 	}
 	if a.boot != m.Boot || m.Unsteady || !o.isUp(from) {
-		a.steadySince = c.awake
+		a.steadySince = c.env.Now()
 	}
+	a.isWilling = !m.Unsteady
 	a.boot, a.heard, a.diskFull, a.version, a.cursor = m.Boot, c.awake, m.DiskFull, m.Version, m.Cursor
 	if m.Version < c.state.Version && !a.awaitsRead {
 		a.awaitsRead = true
@@ -283,9 +284,9 @@ func (o *catalogLeadership) noteLeader(node NodeID, led ledGroup, isSpread bool)
 	}
 	if led.Term > group.term {
 		o.serial++
-		group.leader, group.term, group.serial, group.ledSince = node, led.Term, o.serial, o.c.awake
+		group.leader, group.term, group.serial, group.ledSince = node, led.Term, o.serial, o.c.env.Now()
 		if node == group.heir && group.isBusy() && !group.gathers {
-			group.pinnedUntil = o.c.awake + busyPinTime
+			group.pinnedUntil = o.c.env.Now() + busyPinTime
 		}
 		group.heir = 0
 	}
@@ -391,6 +392,9 @@ func (o *catalogLeadership) nextBatch() (count int) {
 func (o *catalogLeadership) applied(results []catalog.Result) {
 	c := o.c
 	for i, p := range o.proposed {
+		if kind := p.change.Kind; kind == catalog.Join || kind == catalog.Drain || kind == catalog.Remove {
+			o.planner.awaitMembers(c.env.Now())
+		}
 		if p.change.Kind == catalog.Join {
 			delete(o.joining, p.change.Member.ID)
 			c.log.Info("a node joined", "addr", p.change.Member.Addr)

@@ -46,7 +46,8 @@ type Cluster struct {
 	err    error
 
 	// awake is the time for which the loop has been ticking. Silences are measured by
-	// it, so that this node's own pause is not blamed on others.
+	// it, so that this node's own pause is not blamed on others. It counts little of a long turn,
+	// so what relieves a busy node, such as its reports and the plans for its leaderships, goes by env.Now.
 	awake, lastTick time.Duration
 	// stirredAt is when a shard last did something, or a peer was lost or found.
 	stirredAt time.Duration

@@ -231,14 +231,14 @@ func (c *Cluster) tickNews() {
 	} else if c.outOfTouch() {
 		gap /= 2
 	}
-	if c.awake-c.copy.lastReport < gap {
+	if c.env.Now()-c.copy.lastReport < gap {
 		return
 	}
 	if c.outOfTouch() && (leader == 0 || leader == c.copy.reportedTo) {
 		c.Refresh(c.state.OwnGroup())
 		c.pullFromAnyone()
 	}
-	c.copy.lastReport, c.copy.reportedTo, c.copy.urgent = c.awake, leader, false
+	c.copy.lastReport, c.copy.reportedTo, c.copy.urgent = c.env.Now(), leader, false
 	if leader != 0 {
 		unsound := c.replicas.stopping || c.host.Stuck() || c.host.Unvouched() > 0
 		c.post(leader, envelope.Report, &report{

@@ -14,7 +14,8 @@ import (
 
 const (
 	planGap, planGapPerMember = 250 * time.Millisecond, 500 * time.Microsecond
-	// steadyTime is how long a node must be up before it is handed leaderships.
+	longestWaitForMembers     = time.Second
+	// steadyTime is how long a node must be up before it is handed leaderships, unless their node has far too many.
 	steadyTime = 3 * time.Second
 	// awayTime is longer than most restarts take.
 	awayTime = 5 * time.Second
@@ -31,6 +32,8 @@ const (
 type planner struct {
 	running              bool
 	next, nextForClients time.Duration
+	// latest is as far as the next plan may be put off, and membersChangedAt is the last join or leave.
+	latest, membersChangedAt time.Duration
 	// Replicas are planned again when one of these has changed, and now and then for the sizes of shards and disks.
 	idleVersion uint64
 	idleHealth  map[uint64]placement.Health
@@ -55,13 +58,20 @@ func (g *groupReport) noteLoad(load float64, now time.Duration) {
 	g.isLevel = now-g.levelSince >= levelTime
 }
 
+// awaitMembers follows a join or a leave, which seldom comes alone. A plan for only some of them would send
+// replicas and leaderships to nodes that are about to leave, or give the first newcomers more than their share.
+func (p *planner) awaitMembers(now time.Duration) {
+	p.next, p.membersChangedAt = max(p.next, min(now+planGap, p.latest)), now
+}
+
 func (o *catalogLeadership) tick() {
 	c, p := o.c, &o.planner
 	// Until all have had time to report, silence means nothing.
-	if p.running || c.awake < p.next || len(o.members) < len(c.state.Members) && c.awake-o.since < c.reportGap() {
+	if p.running || c.env.Now() < p.next || len(o.members) < len(c.state.Members) && c.awake-o.since < c.reportGap() {
 		return
 	}
-	p.running, p.next = true, c.awake+c.scaled(planGap, planGapPerMember)
+	p.running, p.next = true, c.env.Now()+c.scaled(planGap, planGapPerMember)
+	p.latest = p.next + longestWaitForMembers
 	state, health, shards := c.state, o.health(), o.shards()
 	planReplicas := state.Version != p.idleVersion || c.awake-p.idleAt >= sizesGap || !maps.EqualFunc(health, p.idleHealth, isAlike) ||
 		!slices.EqualFunc(shards, p.idleShards, func(a, b placement.Shard) bool { return a.Silent == b.Silent && (a.Bytes == 0) == (b.Bytes == 0) })
@@ -113,7 +123,8 @@ func (o *catalogLeadership) health() map[uint64]placement.Health {
 		}
 		up := o.isUp(id)
 		health[member.ID] = placement.Health{
-			Up: up, Steady: up && c.awake-a.steadySince >= steadyTime, DiskFull: a.diskFull, Room: a.room, Damaged: a.damaged, Unstored: a.unstored,
+			Up: up, Willing: up && a.isWilling, Steady: up && c.env.Now()-a.steadySince >= steadyTime,
+			DiskFull: a.diskFull, Room: a.room, Damaged: a.damaged, Unstored: a.unstored,
 			StaysShort: a.shortSince != 0 && c.awake-a.shortSince >= shortTime,
 			Away:       c.awake-a.heard > awayTime,
 			Lost:       c.awake-a.heard > c.config.RebuildAfter+missedReports*c.reportGap(),
@@ -131,8 +142,9 @@ func (o *catalogLeadership) isSilent(g *groupReport) bool {
 func (o *catalogLeadership) shards() []placement.Shard {
 	shards := make([]placement.Shard, len(o.groups))
 	for i, group := range o.groups {
-		shards[i] = placement.Shard{Leader: uint64(group.leader), Load: group.load, Pinned: o.c.awake < group.pinnedUntil, Level: group.isLevel, Spread: group.isSpread}
+		shards[i] = placement.Shard{Leader: uint64(group.leader), Load: group.load, Pinned: o.c.env.Now() < group.pinnedUntil, Level: group.isLevel, Spread: group.isSpread}
 		shards[i].Silent, shards[i].LedSince, shards[i].Bytes = o.isSilent(&group), group.ledSince, group.bytes
+		shards[i].HasMoved = group.ledSince > o.planner.membersChangedAt
 		if group.heir != 0 && shards[i].Pinned {
 			shards[i].Leader = uint64(group.heir)
 		}
@@ -146,7 +158,7 @@ func (o *catalogLeadership) requestHandovers(handovers []placement.Handover) {
 	requests := map[uint64][]leadership{}
 	for _, h := range handovers {
 		group := &o.groups[h.Group]
-		group.heir, group.pinnedUntil = NodeID(h.To), o.c.awake+missedReports*o.c.reportGap()
+		group.heir, group.pinnedUntil = NodeID(h.To), o.c.env.Now()+o.c.handoverTime()
 		group.gathers = h.Gathers
 		requests[h.From] = append(requests[h.From], leadership{h.Group, group.term, h.To})
 	}

@@ -44,6 +44,9 @@ type replica struct {
 	// informed is set once the catalog has been read in this term, and reading while that read is open.
 	informed, reading bool
 	courtship         courtship
+	// heir is where the planner wants the leadership. That wish stands until the transfer begins, or until heirUntil.
+	heir      uint64
+	heirUntil time.Duration
 
 	// bytes is the group's size on the disk as of sizedAt, and is zero until it has been measured.
 	bytes   int64
@@ -66,7 +69,7 @@ func (r *replica) Apply(index uint64, data []byte) {
 }
 
 func (r *replica) Lead(term uint64) {
-	*r = replica{Machine: r.Machine, c: r.c, group: r.group, term: term, since: r.c.awake, unsettled: true, load: -1}
+	*r = replica{Machine: r.Machine, c: r.c, group: r.group, term: term, since: r.c.env.Now(), unsettled: true, load: -1}
 	at, _ := r.c.ledIndex(r.group)
 	r.c.replicas.led = slices.Insert(r.c.replicas.led, at, r)
 	r.c.replicas.stirred, r.c.copy.urgent = true, true
@@ -133,6 +136,13 @@ func (r *replica) Preview(index uint64, data []byte) {
 func (r *replica) Fetch(entries [][]byte, ready func()) bool {
 	fetcher, ok := r.Machine.(consensus.Fetcher)
 	return ok && fetcher.Fetch(entries, ready)
+}
+
+func (r *replica) LastWeight() int {
+	if weigher, ok := r.Machine.(consensus.Weigher); ok {
+		return weigher.LastWeight()
+	}
+	return 0
 }
 
 func (o owner) Send(to NodeID, lane env.Lane, msg []byte) {
@@ -230,7 +240,8 @@ func (c *Cluster) tickReplicas() {
 			r.serveIfAble()
 			r.steer()
 		}
-		c.replicas.stirred = c.replicas.stirred || r.unsettled
+		r.offerToHeir()
+		c.replicas.stirred = c.replicas.stirred || r.unsettled || r.heir != 0
 	}
 }
 
@@ -280,8 +291,24 @@ func (c *Cluster) mayTakeOver(id uint64) bool {
 func (c *Cluster) onHandover(m *leaders) {
 	for _, l := range m.Leaders {
 		if at, ok := c.ledIndex(l.Group); ok && c.replicas.led[at].term == l.Term {
-			c.replicas.led[at].handOver([]uint64{l.Node})
+			r := c.replicas.led[at]
+			r.heir, r.heirUntil, c.replicas.stirred = l.Node, c.env.Now()+c.handoverTime(), true
+			r.offerToHeir()
 		}
+	}
+}
+
+// handoverTime is how long the planner counts on a hand-over that it has asked for.
+func (c *Cluster) handoverTime() time.Duration { return missedReports * c.reportGap() }
+
+// offerToHeir starts the planned transfer as soon as the heir's replica has caught up.
+func (r *replica) offerToHeir() {
+	switch {
+	case r.heir == 0:
+	case r.c.env.Now() >= r.heirUntil:
+		r.heir = 0
+	case r.c.mayTakeOver(r.heir) && !r.awaitsIndexes([]uint64{r.heir}) && r.c.host.Transfer(r.group, NodeID(r.heir)) == nil:
+		r.heir = 0
 	}
 }
 

@@ -229,6 +229,13 @@ type counter struct {
 	group   consensus.Group
 	value   uint64
 	leading bool
+	// weighed counts the entries whose weight consensus has asked for.
+	weighed uint64
+}
+
+func (c *counter) LastWeight() int {
+	c.weighed++
+	return 0
 }
 
 func (c *counter) Apply(uint64, []byte) { c.value++ }

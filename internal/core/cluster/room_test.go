@@ -66,7 +66,7 @@ func TestAFullDiskIsRelievedByANewNode(t *testing.T) {
 	r.within(15*time.Second, "its replicas have left", func() bool { return full.Stats().Replicas == 0 })
 	r.whole(5 * time.Second)
 	require.False(t, r.refusesWrites())
-	require.Contains(t, r.advice(), "nothing waits for it")
+	r.within(time.Second, "the catalog has heard of it", func() bool { return strings.Contains(r.advice(), "nothing waits for it") })
 }
 
 // The replica stores all that is written until it has left, and the shard needs it if another dies meanwhile.

@@ -76,10 +76,6 @@ func checkHandOvers(t *testing.T, change string, mostAgain int, before, after ad
 		led[shard.Leader]++
 	}
 	t.Logf("%s: %d hand-overs, of which %d moved a shard again", change, total, again)
-	if mostAgain > 0 && again > mostAgain {
-		expectedFailure(t, 3501, fmt.Sprintf("the %s moved %d shards again", change, again))
-		mostAgain = 10
-	}
 	assert.LessOrEqual(t, again, mostAgain, change)
 	for _, node := range after.Nodes {
 		assert.InDelta(t, len(after.Shards)/len(after.Nodes), led[node.Addr], 1, "the shards that %s leads after the %s", node.Addr, change)

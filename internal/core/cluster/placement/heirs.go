@@ -45,6 +45,9 @@ func (l *leaderships) evensOut(from, to uint64) bool {
 	return l.count[from] > l.share && l.count[to] < l.share
 }
 
+// hasFarTooMany reports whether a node leads more than one other's absence explains.
+func (l *leaderships) hasFarTooMany(id uint64) bool { return l.count[id] > (l.share+1)*3/2 }
+
 func (l *leaderships) move(from, to uint64) {
 	l.count[from]--
 	l.count[to]++

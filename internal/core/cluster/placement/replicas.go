@@ -15,10 +15,10 @@ type Health struct {
 	// Up members were heard from just now. Those that are Away have been silent for some seconds, and
 	// Lost ones for so long that their replicas should be rebuilt elsewhere.
 	Up, Away, Lost bool
-	// Steady members have been up for long enough to be handed leaderships.
-	Steady   bool
-	DiskFull bool
-	Room     Room
+	// Willing members are up and say that they can lead. Steady ones have done so for some seconds.
+	Willing, Steady bool
+	DiskFull        bool
+	Room            Room
 	// StaysShort is set once Room has been short for some seconds.
 	StaysShort bool
 	// Damaged is set while one of its replicas waits for a copy in place of damaged data, and Unstored while one's copy did not fit.
