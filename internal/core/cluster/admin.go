@@ -23,15 +23,17 @@ const (
 	directAsks = 2
 	// maxAsks bounds the changes in flight, and the callers that wait for a status.
 	maxAsks = 1024
+	// maxReads bounds the reads in flight.
+	maxReads = 4
 )
 
 // asks is this node's requests to the catalog's leader.
 type asks struct {
 	lastID uint64
 	open   []*openAsk
-	// syncing is set while a read is in flight. Callers that come meanwhile need a later one.
-	syncing bool
-	// reading are the callers of that read, and waiting those of the next. Both have the oldest first.
+	// reads counts those in flight. Callers that come meanwhile need a later one, which begins when one ends or at a tick.
+	reads int
+	// reading are the callers of those reads, and waiting those of the next. Both have the oldest first.
 	reading, waiting []syncCaller
 }
 
@@ -39,6 +41,8 @@ type asks struct {
 type syncCaller struct {
 	deadline time.Duration
 	done     func(error)
+	// lastAsk is the last that began before its call.
+	lastAsk uint64
 }
 
 type openAsk struct {
@@ -63,25 +67,33 @@ func (c *Cluster) Sync(done func(error)) {
 		done(errNotJoined)
 		return
 	}
-	c.asks.waiting = append(c.asks.waiting, syncCaller{c.awake + askTimeout, done})
-	if !c.asks.syncing {
+	c.asks.waiting = append(c.asks.waiting, syncCaller{c.awake + askTimeout, done, c.asks.lastID})
+	if c.asks.reads == 0 {
 		c.startSync()
 	}
 }
 
+// startSync begins a read if callers wait for one. It serves all who came before it.
 func (c *Cluster) startSync() {
-	c.asks.reading, c.asks.waiting, c.asks.syncing = c.asks.waiting, nil, true
+	if len(c.asks.waiting) == 0 || c.asks.reads >= maxReads {
+		return
+	}
+	c.asks.reading, c.asks.waiting = append(c.asks.reading, c.asks.waiting...), nil
+	c.asks.reads++
+	lastAsk := c.asks.lastID
 	c.startAsk(nil, func(_ catalog.Space, err error) {
-		callers := c.asks.reading
-		c.asks.reading = nil
-		for _, caller := range callers {
-			caller.done(err)
+		for len(c.asks.reading) > 0 && c.asks.reading[0].lastAsk <= lastAsk {
+			c.asks.endOldestRead(err)
 		}
-		c.asks.syncing = false
-		if len(c.asks.waiting) > 0 {
-			c.startSync()
-		}
+		c.asks.reads--
+		c.startSync()
 	})
+}
+
+func (a *asks) endOldestRead(err error) {
+	done := a.reading[0].done
+	a.reading[0], a.reading = syncCaller{}, a.reading[1:]
+	done(err)
 }
 
 func (c *Cluster) startAsk(change *catalog.Change, done func(catalog.Space, error)) {
@@ -135,10 +147,9 @@ func (c *Cluster) tickAsks() {
 	}
 	c.finishAsks()
 	for len(c.asks.reading) > 0 && c.awake >= c.asks.reading[0].deadline {
-		late := c.asks.reading[0]
-		c.asks.reading = c.asks.reading[1:]
-		late.done(errcode.New(errcode.Timeout, errcode.CatalogSilent))
+		c.asks.endOldestRead(errcode.New(errcode.Timeout, errcode.CatalogSilent))
 	}
+	c.startSync()
 }
 
 func (c *Cluster) finishAsks() {
