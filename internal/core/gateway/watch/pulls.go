@@ -91,7 +91,7 @@ func (g *Room) startPull(key pullKey, pattern []byte) *pull {
 		if p.outcome = a.Outcome; a.Outcome.Status == command.Done {
 			p.followed = a.Shown.Followed
 			g.pulls.weigh(p, p.weight+len(p.outcome.Tuples)+len(p.followed.Runs))
-		} else {
+		} else if a.Outcome.Status != command.Missed { // Its reader may be between two requests, and must learn of a new leader.
 			g.retirePull(p)
 		}
 		for place := p.readers.Front(); place != nil; place = place.Next() {

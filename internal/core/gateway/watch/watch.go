@@ -43,6 +43,8 @@ type watch struct {
 	parts    []*watchPart
 	follower *span.Follower
 	isDue    bool
+	// isPolling is set while it has a timer for a greeting.
+	isPolling bool
 	// A cursor that hasProgressed is worth a reply without tuples from reportAt on.
 	hasProgressed bool
 	reportAt      time.Duration
@@ -55,6 +57,7 @@ type watchPart struct {
 	place *list.Element
 	// isOwn says that the pull was made for this part.
 	isOwn, isGreeting bool
+	greetedAt         time.Duration
 }
 
 const (
@@ -62,6 +65,8 @@ const (
 	pulledBytes, leastPulledBytes = 2 * limits.BatchBytes, 8 << 10
 	// A reply takes no further answer once it has pageRunsBytes of runs.
 	pageRunsBytes = 16 << 10
+	// A page waits for a greeting for up to greetingWait, and looks in every greetingPoll whether that shard is down.
+	greetingWait, greetingPoll = kernel.UnreachableAfter, 100 * time.Millisecond
 )
 
 var errLongCursor = errcode.New(errcode.TooLarge,
@@ -147,7 +152,9 @@ type watchPage struct {
 
 // advance replies with the answers that have come, and otherwise makes sure that every part has a pull.
 func (o *watch) advance() {
-	o.followSpan()
+	if o.followSpan(); o.awaitsGreetings() {
+		return
+	}
 	var page watchPage
 	first := int(o.Gateway.Env.Random() % uint64(len(o.parts)))
 	for i := 0; i < len(o.parts) && !o.Ended(); i++ {
@@ -158,6 +165,31 @@ func (o *watch) advance() {
 	if page.count > 0 || o.hasProgressed && o.Gateway.Env.Now() >= o.reportAt {
 		o.send(&page)
 	}
+}
+
+// awaitsGreetings reports whether the page must wait, or the request has ended. A greeting ends with its request, and while
+// other shards stream, each request is answered at once. So a page waits for those of the shards that are not down.
+func (o *watch) awaitsGreetings() bool {
+	awaits := false
+	for _, part := range o.parts {
+		if !part.isGreeting && part.pull == nil && !o.joins(part) {
+			return true
+		}
+		if p := part.pull; p != nil && p.outcome.Status == command.Missed {
+			o.room.retirePull(p)
+			o.release(part)
+			o.greet(part)
+		}
+		awaits = awaits || part.isGreeting && !o.Gateway.Links.IsStuck(part.Shard) && o.Gateway.Env.Now() < part.greetedAt+greetingWait
+	}
+	if awaits && !o.isPolling {
+		o.isPolling = true
+		o.Later(greetingPoll, func() {
+			o.isPolling = false
+			o.markDue()
+		})
+	}
+	return awaits
 }
 
 // followSpan adds a part for each new shard, and removes those that the cursor does not need.
@@ -183,7 +215,7 @@ func (o *watch) followSpan() {
 // greet learns a shard's present instant, so that the watch shares no answer from before it began.
 // After a change of leader, it also has the shard check that the part's instant is in its past.
 func (o *watch) greet(part *watchPart) {
-	part.isGreeting = true
+	part.isGreeting, part.greetedAt = true, o.Gateway.Env.Now()
 	o.Call(part.Shard, &command.Follow{Query: command.Query{Space: o.Space}, At: part.At}, func(a *command.Answer) {
 		if a.Outcome.Status != command.Done {
 			o.Conclude(part.Shard, &a.Outcome)
@@ -213,6 +245,7 @@ func (o *watch) collect(part *watchPart, page *watchPage) {
 			o.Conclude(part.Shard, &p.outcome)
 			return
 		case p.followed == nil:
+			o.room.retirePull(p)
 			o.greet(part)
 		case isStale && part.isOwn:
 			o.Fail(command.ErrOtherHistory)
