@@ -38,7 +38,7 @@ func (c *Cluster) lateBackupAdvice() []string {
 	const turns, leastAge = 3, 15 * time.Second
 	mark := c.View().Backups().BackupMark
 	age := min(c.env.Wall().Sub(mark.Taken), c.env.Wall().Sub(mark.Since))
-	if !mark.IsContinuous() || age <= max(turns*mark.Every, leastAge) {
+	if isDated := !mark.Taken.IsZero() || !mark.Since.IsZero(); !mark.IsContinuous() || !isDated || age <= max(turns*mark.Every, leastAge) {
 		return nil
 	}
 	return []string{fmt.Sprintf("Continuous backups are due every %v, but none has been stored for %v, and drains wait for the next. "+
