@@ -1,6 +1,7 @@
 /* Saved progress and second copies of one job, which is a member of a group.
  *
- * The job's shard is a log. A job has at most two claims: its holder, and a copy that began later from the job's save.
+ * The job's shard is a log. A job has a holder, a copy that began later from the job's save, and copies that further ones have set
+ * aside, of which the model has one.
  * Each run works at its own speed, saves twice as large values, puts one value as a result, and may then finish, fail
  * or be released. A state may have the bytes of the one before. A claim may run out at any time, and its run goes on without
  * knowing. Saves arrive late, twice and out of order, and a run's second may come from a process whose serials are too low.
@@ -13,10 +14,11 @@
  *   3. A serial that is not above the claim's last is refused, unless it repeats that save. The sender then picks a higher one.
  *   4. The entry that accepts a save dooms the one before. The entry that ends the job dooms the last one, and ends both claims.
  *   5. A job is handed back or counted for its group only when its last claim ends. Its last try parks it, and ends both claims.
- *   6. A new copy replaces the present one. It replaces the holder instead only if the present one has overtaken that.
+ *   6. A new copy sets the present one aside, or replaces it if there is no room. It replaces the holder instead only if the present one
+ *      has overtaken that. A copy that is set aside may still save or finish. A stored save ends all other copies, and the oldest succeeds a holder.
  *   7. A run may read its state at any time after its claim. If a copy has replaced that, the read ends the claim, at no cost.
  *   8. A copy's ending costs nothing. After many, the shard may give up a silent holder, which is that holder's failure.
- *   9. A run's first save may be tentative. That is refused while it would overtake the holder, and is then offered again.
+ *   9. A run's first save may be tentative. That is refused while it would overtake the holder or end a copy, and is then offered again.
  *  10. TAKES_BACK is a design that the product does not have, since this model cannot see torn states. With it, a run that is failing may replace its stored save by the state that it began from. The copy has begun from
  *      the later state, so it stays, and rule 7 holds for it too. This is the one save that sets the stored state back.
  *
@@ -24,7 +26,7 @@
  * read it. No choice of a leader ends such a holder. The job counts once, for its group too, with only the winner's value. No value
  * outlives the job. Neither a copy's ending nor a replaced state costs a try, and a job is parked for losses only if it has
  * not advanced between them. Every save that arrives has a step that answers it, so none waits for another run.
- * A tentative save stops no run, and is refused only beside a holder that can still save. Taking a save back ends no copy.
+ * A tentative save stops no run, and is refused only beside a run that can still save. Taking a save back ends no copy.
  *
  * Broken variants (define one):
  *   ANY_CLAIM_SAVES  an overtaken holder may save
@@ -33,6 +35,8 @@
  *   CONFIRMS_LOW     any low serial is taken for a repeat
  *   FORGETS_SAVER    a holder is no longer overtaken once its copy has ended
  *   COPY_STAYS       a holder's save does not end its copy
+ *   ASIDE_STAYS      a save does not end a copy that is set aside
+ *   ASIDE_IS_STOPPED a tentative save is stored beside such a copy
  *   OUSTS_ANY        a new copy may replace a holder that is not overtaken
  *   STARTS_OVER      the state is dropped before the last try
  *   EARLY_SAVE       a save is sent before its pieces are stored
@@ -60,7 +64,7 @@ mtype = { waiting, claimed, parked, done };
 
 /* The shard. `saved` is a value's number, and `used[r]` is how many of a run's serials are used up. */
 mtype job = waiting;
-byte holder = NONE, copy = NONE, saved = NONE, runs, failures, losses, chosen = NONE;
+byte holder = NONE, copy = NONE, aside = NONE, saved = NONE, runs, failures, losses, chosen = NONE;
 byte used[RUNS];
 bool overtaken;
 bool exists[RUNS * SAVES], has_result_value[RUNS];
@@ -85,7 +89,9 @@ bool takes_back[RUNS];
 byte confirmed, holders_failures, losses_in_a_row;
 
 #define STORED (saved == NONE -> 0 : state_at[saved])
-#define IN_FORCE(r) (holder == (r) || copy == (r))
+#define IN_FORCE(r) (holder == (r) || IS_COPY(r))
+#define IS_COPY(r) (copy == (r) || aside == (r))
+#define HAS_TWO_COPIES (copy != NONE && aside != NONE)
 #define IS_OVERTAKEN(r) (holder == (r) && overtaken)
 
 inline begin_run(role) {
@@ -135,6 +141,13 @@ inline end_copy() {
   fi
 }
 
+inline end_aside() {
+  if
+  :: aside != NONE -> end_claim(aside); aside = NONE
+  :: else
+  fi
+}
+
 /* A claim ends without a result. `fails` and `is_lost` are 0 or 1. */
 inline give_up(r, fails, is_lost) {
   if
@@ -146,15 +159,20 @@ inline give_up(r, fails, is_lost) {
      overtaken = false;
 #endif
      end_copy()
+  :: aside == r -> end_aside()
   :: else ->
      end_claim(holder);
      failures = failures + (fails && !overtaken); holders_failures = holders_failures + (fails && !overtaken);
      losses = losses + is_lost; losses_in_a_row = losses_in_a_row + is_lost;
      if
-     :: failures >= TRIES -> end_copy()
+     :: failures >= TRIES -> end_copy(); end_aside()
      :: else
      fi;
-     holder = copy; copy = NONE; overtaken = false;
+     if
+     :: aside != NONE -> holder = aside; aside = NONE
+     :: else -> holder = copy; copy = NONE
+     fi;
+     overtaken = false;
 #ifdef EARLY_HAND_BACK
      hand_back()
 #else
@@ -173,7 +191,7 @@ inline give_up(r, fails, is_lost) {
 #else
 #define MAY_SAVE(r) (IN_FORCE(r) && !IS_OVERTAKEN(r))
 #endif
-#define CHANGES_NOTHING(r, s) (saved != NONE && state_at[VALUE(r, s)] == STORED && (copy != NONE || overtaken))
+#define CHANGES_NOTHING(r, s) (saved != NONE && state_at[VALUE(r, s)] == STORED && (copy != NONE || aside != NONE || overtaken))
 #define IS_LOW(r, s) ((s) == 1 && is_low[r])
 #ifdef NO_SERIAL
 #define IS_NEW(r, s) (saved != VALUE(r, s))
@@ -189,6 +207,14 @@ inline give_up(r, fails, is_lost) {
 /* A save that has been sent stays on its way, so it may arrive any number of times. */
 inline apply_save(r, s) {
   assert(state_at[VALUE(r, s)] >= STORED || IS_TAKEN_BACK(r, s));
+  if
+  :: aside == r -> end_copy(); copy = aside; aside = NONE
+#ifdef ASIDE_STAYS
+  :: else
+#else
+  :: else -> end_aside()
+#endif
+  fi;
   if
 #if defined(TAKES_BACK) && !defined(BACK_ENDS_COPY)
   :: holder == r && IS_TAKEN_BACK(r, s) -> ahead = (copy == NONE -> ahead : copy)
@@ -232,18 +258,21 @@ inline answer_save(r, s) {
 #define IS_SHADOWED(r) IN_FORCE(r)
 #elif defined(OVERTAKES)
 #define IS_SHADOWED(r) false
+#elif defined(ASIDE_IS_STOPPED)
+#define IS_SHADOWED(r) (IS_COPY(r) && !overtaken)
 #else
-#define IS_SHADOWED(r) (copy == (r) && !overtaken)
+#define IS_SHADOWED(r) (IS_COPY(r) && (!overtaken || HAS_TWO_COPIES))
 #endif
 
 inline answer_tentative(r) {
   if
   :: IS_NEW(r, 0) && IS_SHADOWED(r) ->
-     assert(holder != r && MAY_SAVE(holder));
+     assert(holder != r && (MAY_SAVE(holder) || HAS_TWO_COPIES));
      sent[VALUE(r, 0)] = false; exists[VALUE(r, 0)] = false
   :: else ->
      if
-     :: copy == r && !overtaken -> answer_save(r, 0); assert(!overtaken)
+     :: IS_COPY(r) && !overtaken -> answer_save(r, 0); assert(!overtaken)
+     :: IS_COPY(r) && overtaken && HAS_TWO_COPIES -> answer_save(r, 0); assert(HAS_TWO_COPIES)
      :: else -> answer_save(r, 0)
      fi
   fi
@@ -293,7 +322,7 @@ active [RUNS] proctype worker() {
        end_claim(me);
        holder = (holder == me -> copy : holder); copy = NONE;
 #else
-       end_claim(holder);
+       end_claim(holder); end_aside();
        if
        :: copy != NONE -> end_claim(copy)
        :: else
@@ -303,7 +332,7 @@ active [RUNS] proctype worker() {
        overtaken = false; has_result_value[me] = true
      }
   :: d_step { IN_FORCE(me) -> give_up(me, 1, 0) }  /* it fails */
-  :: d_step { copy == me -> end_copy(); give_up(holder, 1, 0) }  /* it fails, and its holder is given up */
+  :: d_step { copy == me -> end_copy(); end_aside(); give_up(holder, 1, 0) }  /* it fails, and its holder is given up */
   :: d_step { IN_FORCE(me) -> give_up(me, 0, 1) }  /* its claim runs out */
   :: d_step { IN_FORCE(me) -> give_up(me, 0, 0) }  /* it is released */
   od
@@ -315,16 +344,17 @@ active [RUNS] proctype worker() {
 #define IS_STILL_CHOSEN (chosen != NONE && chosen == holder)
 #endif
 
-/* A copy begins, in place of the one that the job may have. The choice of that one may be stale too, which only misses. */
-inline begin_copy(ousts) {
+/* A copy begins. The choice of the present one may be stale too, which only misses. A worker that has that one leaves no room. */
+inline begin_copy(ousts, has_room) {
   if
 #ifdef OUSTS_ANY
   :: ousts && copy != NONE ->
 #else
   :: ousts && copy != NONE && used[copy] > 0 ->
 #endif
-     assert(overtaken);
+     assert(overtaken && aside == NONE);
      end_claim(holder); holder = copy; overtaken = false
+  :: has_room && aside == NONE -> aside = copy
   :: else -> end_copy()
   fi;
   begin_run(copy)
@@ -334,8 +364,9 @@ active proctype leader() {
   do
   :: d_step { job == waiting && runs < RUNS -> job = claimed; begin_run(holder) }
   :: d_step { holder != NONE -> chosen = holder }
-  :: d_step { IS_STILL_CHOSEN && runs < RUNS -> begin_copy(false) }
-  :: d_step { IS_STILL_CHOSEN && runs < RUNS -> begin_copy(true) }
+  :: d_step { IS_STILL_CHOSEN && runs < RUNS -> begin_copy(false, false) }
+  :: d_step { IS_STILL_CHOSEN && runs < RUNS -> begin_copy(false, true) }
+  :: d_step { IS_STILL_CHOSEN && runs < RUNS -> begin_copy(true, false) }
   :: d_step { job == parked -> job = waiting; failures = 0; holders_failures = 0; losses = 0; losses_in_a_row = 0 }  /* a requeue */
   od
 }
@@ -347,10 +378,11 @@ active proctype audit() {
     for (i : 0 .. RUNS * SAVES - 1) { values = values + exists[i] }
     for (i : 0 .. RUNS - 1) { result_values = result_values + has_result_value[i] }
     assert(results <= 1 && group_reports == results);
-    assert((job == claimed) == (holder != NONE) && (copy == NONE || holder != NONE));
+    assert((job == claimed) == (holder != NONE) && (copy == NONE && aside == NONE || holder != NONE));
     assert(saved == NONE || exists[saved]);
     assert(job == done || STORED >= confirmed);
     assert(copy == NONE || IS_AHEAD(copy) || base[copy] == NONE || exists[base[copy]]);
+    assert(aside == NONE || IS_AHEAD(aside) || base[aside] == NONE || exists[base[aside]]);
     assert(holder == NONE || overtaken || IS_AHEAD(holder) || base[holder] == NONE || exists[base[holder]]);
     assert(job == claimed || values == (saved != NONE) && result_values == results);
     assert(job != done || saved == NONE);

@@ -1,6 +1,6 @@
 # A copy can only help
 
-This replaces the rules of [who may save](saves-and-copies.md), and some of [which run a copy replaces](second-copies.md). They still hold before cluster version 7, in `machine/second_copies_v6.go`. [saves.pml](../../models/saves.pml) has the new ones.
+This replaces the rules of [who may save](saves-and-copies.md), and some of [which run a copy replaces](second-copies.md). They still hold before cluster version 7, in `machine/second_copies_v6.go`. [saves.pml](../../models/saves.pml) has the new ones. Since then, [a further copy replaces none](further-copies.md), which has mended the last rows of the table below.
 
 ## The problem
 
@@ -62,7 +62,7 @@ On real nodes, `bench fleet --campaign simulations --compress 480 --slots 2000 -
 
 ## What is left
 
-- A copy is replaced on a guess, even in the second after it has finished, since a job has only two claims. That costs time only if the holder is hung.
+- A copy is still replaced on a guess [by its own worker's next](further-copies.md#what-is-left).
 - A copy whose first save is waited for, and has new bytes, overtakes a healthy holder. The holder then loses its work since its last save. Each time doubles the wait for the next copy, and teaches the bag the longer gap.
 - A hung machine that keeps asking for jobs can get a bad one again, and each such round takes twice as long.
 - The Spin model holds in 2,484,938 states with three runs, and in 44,202,058 with four. It does not show that campaigns end, which the simulation does.

@@ -36,8 +36,6 @@ type campaign struct {
 	slow, hung float64
 	// hangsLate has the hung ones work until the last job starts, so that nothing warns of them.
 	hangsLate bool
-	// isBeyondTarget asks only that it ends.
-	isBeyondTarget bool
 }
 
 // rules changes what the package has decided, to show what each rule gains.
@@ -46,6 +44,8 @@ type rules struct {
 	limits                        func(*Limits)
 	neverReplaces, takesAnyWorker bool
 	neverRelieves                 bool
+	// replaces ends the copy that a further one would set aside, and neverHedges waits until that is overdue.
+	replaces, neverHedges bool
 }
 
 type machine struct {
@@ -63,6 +63,7 @@ type job struct {
 	// ran is the run time that the save embodies.
 	ran, savedAt    uint64
 	holder, copy    *run
+	aside           []*run
 	ended, replaced uint32
 	copier, endedAt uint64
 	// isOvertaken is set while the holder does not descend from the save, and isMoved if a copy has sent the job back to its bag.
@@ -116,7 +117,7 @@ type model struct {
 	seenAt     map[uint64]uint64
 	emptiedAt  uint64
 	longestJob float64
-	// doubled is the time for which jobs have had two runs, and needless the part of it in which the holder was healthy.
+	// doubled is the time for which jobs have had further runs, and needless the part of it in which the holder was healthy.
 	// Both include the fetches of copies, and of the runs that follow a holder which a copy has stopped.
 	paid, doubled, needless, copies uint64
 }
@@ -271,35 +272,62 @@ func (m *model) save(r *run) {
 		return
 	}
 	j.saved, j.ran, j.savedAt, r.hasSaved = reached, r.ran+m.now-r.readyAt, m.now, true
-	if second := j.copy; second == r {
-		j.isOvertaken = true
-	} else if second != nil {
-		m.end(second)
-		if j.ended--; second.relieves {
-			j.isMoved = true
-			m.giveUp(r)
+	handsOn := r == j.holder && j.copy != nil && j.copy.relieves
+	for _, other := range j.copies() {
+		if other != r {
+			m.endUncounted(other)
 		}
+	}
+	if r != j.holder {
+		j.copy, j.aside, j.isOvertaken = r, nil, true
+	} else if handsOn {
+		j.isMoved = true
+		m.giveUp(r)
+	}
+}
+
+// copies returns them oldest first.
+func (j *job) copies() []*run {
+	return slices.DeleteFunc(append(slices.Clone(j.aside), j.copy), func(r *run) bool { return r == nil })
+}
+
+func (m *model) endUncounted(r *run) {
+	before := r.job.ended
+	m.end(r)
+	r.job.ended = before
+}
+
+// drop takes a run out of its job's copies, and books the time for which it was one.
+func (m *model) drop(r *run) {
+	j := r.job
+	if m.doubled += m.now - r.start; j.holder.machine.speed == 1 {
+		m.needless += m.now - r.start
+	}
+	if j.aside = slices.DeleteFunc(j.aside, func(other *run) bool { return other == r }); r == j.copy {
+		j.copy = nil
 	}
 }
 
 func (m *model) end(r *run) {
 	j := r.job
-	if j.copy != nil {
-		if m.doubled += m.now - j.copy.start; j.holder.machine.speed == 1 {
-			m.needless += m.now - j.copy.start
-		}
-	}
 	r.isOver = true
 	delete(r.machine.runs, r)
 	m.free(r.machine, 1)
 	if r == j.copy {
-		j.copy, j.ended, j.copier, j.endedAt = nil, j.ended+1, r.machine.id, m.now
+		j.ended, j.copier, j.endedAt = j.ended+1, r.machine.id, m.now
+	}
+	if r != j.holder {
+		m.drop(r)
 		return
 	}
 	delete(m.running, r.id)
-	if j.holder, j.copy, j.isOvertaken = j.copy, nil, false; j.holder != nil {
-		m.running[j.holder.id] = j
+	var next *run
+	if copies := j.copies(); len(copies) > 0 {
+		next = copies[0]
+		m.drop(next)
+		m.running[next.id] = j
 	}
+	j.holder, j.isOvertaken = next, false
 }
 
 func (m *model) giveUp(r *run) {
@@ -323,9 +351,11 @@ func (m *model) finish(r *run) {
 	winner := m.describe(r)
 	m.record.Finish(&winner)
 	r.machine.hasFinished = true
-	if m.end(r); r.job.holder != nil {
-		m.record.Outrun(new(m.describe(r.job.holder)))
-		m.end(r.job.holder)
+	for _, other := range append(r.job.copies(), r.job.holder) {
+		if other != r {
+			m.record.Outrun(new(m.describe(other)), &winner)
+		}
+		m.end(other)
 	}
 }
 
@@ -346,6 +376,10 @@ func (m *model) survey() {
 			if seen.Copy, seen.Copier, seen.Since = j.copy.id, j.copy.machine.id, m.now-j.copy.start; m.neverReplaces {
 				seen.Ended = math.MaxUint32
 			}
+		}
+		seen.HasRoom = len(j.aside) < MostSetAside && !m.replaces && !m.neverHedges
+		for _, r := range j.aside {
+			seen.EarlierCopiers = append(seen.EarlierCopiers, r.machine.id)
 		}
 		s.Visit(seen)
 		visited[holder] = seen
@@ -389,15 +423,31 @@ func (m *model) offer(behind *Job, found *Findings, waited uint64) bool {
 		j := m.running[behind.Holder]
 		if j.copy != nil && j.copy.hasSaved && m.known.Ousts(behind) {
 			m.end(j.holder)
-		} else if j.copy != nil {
-			m.end(j.copy)
-			j.ended, j.replaced = j.ended-1, j.replaced+1
+		} else {
+			m.makeRoom(j, on)
 		}
 		j.copy, m.copies = m.start(j, on), m.copies+1
 		j.copy.held, j.copy.relieves = true, m.known.Relieves(behind, taker) && !m.neverRelieves
 		return true
 	}
 	return false
+}
+
+func (m *model) makeRoom(j *job, on *machine) {
+	own := slices.IndexFunc(j.copies(), func(r *run) bool { return r.machine == on })
+	if own >= 0 || j.copy != nil {
+		j.replaced++
+	}
+	if own >= 0 {
+		m.endUncounted(j.copies()[own])
+	}
+	switch {
+	case j.copy == nil:
+	case len(j.aside) < MostSetAside && !m.replaces:
+		j.aside, j.copy = j.copies(), nil
+	default:
+		m.endUncounted(j.copy)
+	}
 }
 
 // outcome has the time from the last job's first start to the last result, in lengths of the longest job. The costs are percentages of the bill.
@@ -449,7 +499,7 @@ func campaigns(shrink int) []campaign {
 		vary(short, "late hangs", func(c *campaign) { c.slow, c.hung, c.hangsLate = 0, 0.01, true }),
 		vary(short, "half idle, late hangs", func(c *campaign) { c.trickle, c.work, c.slow, c.hung, c.hangsLate = 0.5, minute, 0, 0.01, true }),
 		vary(short, "half idle, a tenth hang late", func(c *campaign) {
-			c.trickle, c.work, c.slow, c.hung, c.hangsLate, c.isBeyondTarget = 0.5, minute, 0, 0.1, true, true
+			c.trickle, c.work, c.slow, c.hung, c.hangsLate = 0.5, minute, 0, 0.1, true
 		}),
 		vary(short, "one of four slow", func(c *campaign) { c.slots, c.slow, c.hung = 64, 0.25, 0 }),
 		vary(bundles, "late hangs", func(c *campaign) { c.slow, c.hung, c.hangsLate = 0, 0.01, true }),
@@ -474,7 +524,9 @@ func TestModel(t *testing.T) {
 			rules{name: "no silence", limits: func(l *Limits) { l.Quiet = Never }},
 			rules{name: "any worker", takesAnyWorker: true},
 			rules{name: "no relief", neverRelieves: true},
-			rules{name: "no replacing", neverReplaces: true},
+			rules{name: "one copy", neverReplaces: true},
+			rules{name: "replacing", replaces: true},
+			rules{name: "no hedging", neverHedges: true},
 		)
 	}
 	for _, c := range campaigns(shrink) {
@@ -488,9 +540,7 @@ func TestModel(t *testing.T) {
 					worst = outcome{end: max(worst.end, o.end), doubled: max(worst.doubled, o.doubled), needless: max(worst.needless, o.needless)}
 				}
 				t.Logf("%-45s %-13s end %.2f (worst %.2f), copies %.2f%%, needless %.2f%%, %.0f made", c.name, r.name, mean.end, worst.end, mean.doubled, mean.needless, mean.copies)
-				if r.name == "chosen" && c.isBeyondTarget {
-					require.Less(t, worst.end, float64(givenUp))
-				} else if r.name == "chosen" {
+				if r.name == "chosen" {
 					require.Less(t, worst.end, 2.0)
 					require.Less(t, worst.needless, 1.0)
 					require.True(t, c.saveEvery == 0 || worst.doubled < 1, "copies and their fetches cost %.2f%%", worst.doubled)

@@ -34,6 +34,8 @@ type Record struct {
 	LengthCount, LengthMillis, GapCount uint64
 
 	scores, olderScores map[uint64]float32 `msg:"-"`
+	// beaten has the workers that have lost a job to a run which began later, and have not scored well since.
+	beaten map[uint64]bool `msg:"-"`
 }
 
 // Saved notes a save that has come this long after the last one, or after its run's start.
@@ -64,9 +66,15 @@ func (r *Record) Finish(run *Job) {
 
 // Outrun notes a run that its job's other run has beaten. A long run seldom loses unless its
 // machine is sick, so that also ends whatever credit its worker has earned before.
-func (r *Record) Outrun(run *Job) {
+func (r *Record) Outrun(run, winner *Job) {
 	if change := scoreOf(run.Age, r.LengthMillis/max(r.LengthCount, 1)); change > 0 {
 		r.addScore(run.Worker, change-min(r.scores[run.Worker]+r.olderScores[run.Worker], 0))
+		if run.Age > winner.Age {
+			if r.beaten == nil || len(r.beaten) == scoredWorkers {
+				r.beaten = map[uint64]bool{}
+			}
+			r.beaten[run.Worker] = true
+		}
 	}
 }
 
@@ -83,22 +91,32 @@ func (r *Record) addScore(worker uint64, change float32) {
 			r.scores, r.olderScores = map[uint64]float32{}, r.scores
 		}
 	}
-	r.scores[worker] = min(score+change, highestScore)
+	if r.scores[worker] = min(score+change, highestScore); len(r.beaten) > 0 && score+change <= 0 {
+		delete(r.beaten, worker)
+	}
 }
 
-// Suspects has the workers that some shard has found to be slow. Workers move between
+// Suspects has the workers that some shard has found to be slow, and says whether each is sick too. Workers move between
 // shards, so the one that has a worker's last jobs often knows nothing else of it.
 type Suspects map[uint64]bool
 
-// Add takes in the list of some findings.
-func (s Suspects) Add(slow []uint64) {
+// Add takes in the lists of some findings.
+func (s Suspects) Add(slow, sick []uint64) {
 	for _, worker := range slow {
+		if !s[worker] {
+			s[worker] = false
+		}
+	}
+	for _, worker := range sick {
 		s[worker] = true
 	}
 }
 
-// List returns the workers in order.
-func (s Suspects) List() []uint64 { return slices.Sorted(maps.Keys(s))[:min(len(s), mostSuspects)] }
+// Lists returns the slow workers and the sick ones, in order.
+func (s Suspects) Lists() (slow, sick []uint64) {
+	slow = slices.Sorted(maps.Keys(s))[:min(len(s), mostSuspects)]
+	return slow, slices.DeleteFunc(slices.Clone(slow), func(worker uint64) bool { return !s[worker] })
+}
 
 // Survey looks through one shard's running jobs.
 type Survey struct {
@@ -112,14 +130,16 @@ type Survey struct {
 	running map[uint64]float32
 }
 
-// NewSurvey begins a survey of the jobs whose past is in these records. It keeps suspects.
+// NewSurvey begins a survey of the jobs whose past is in these records. It keeps suspects, and adds to them.
 func NewSurvey(limits Limits, suspects Suspects, records []*Record) *Survey {
 	return &Survey{limits: limits, suspects: suspects, records: records, running: map[uint64]float32{}}
 }
 
 // score is what this shard knows of a worker.
-func (s *Survey) score(worker uint64) float32 {
-	score := s.running[worker]
+func (s *Survey) score(worker uint64) float32 { return s.running[worker] + s.pastScore(worker) }
+
+// pastScore leaves out the running jobs.
+func (s *Survey) pastScore(worker uint64) (score float32) {
 	for _, r := range s.records {
 		score += r.scores[worker] + r.olderScores[worker]
 	}
@@ -128,7 +148,7 @@ func (s *Survey) score(worker uint64) float32 {
 
 // isSlow lets a dozen usual jobs clear a suspect, since the shard that has named it may never see it again.
 func (s *Survey) isSlow(worker uint64) bool {
-	if s.suspects[worker] {
+	if _, isSuspect := s.suspects[worker]; isSuspect {
 		return s.score(worker)+highestScore > slowScore
 	}
 	return s.score(worker) > slowScore
@@ -162,11 +182,12 @@ func (s *Survey) End() {
 	for _, some := range scores {
 		for worker, score := range some {
 			if score > 0 && s.score(worker) > slowScore {
-				own[worker] = true
+				own[worker] = slices.ContainsFunc(s.records, func(r *Record) bool { return r.beaten[worker] })
 			}
 		}
 	}
-	f.SlowWorkers = own.List()
+	f.SlowWorkers, f.SickWorkers = own.Lists()
+	s.suspects.Add(nil, f.SickWorkers)
 
 	for i := range s.behind {
 		s.judge(&s.behind[i])
@@ -178,6 +199,9 @@ func (s *Survey) End() {
 
 func (s *Survey) judge(job *Job) *Job {
 	job.IsOnSlowWorker = s.isSlow(job.Worker)
+	job.IsOnSickWorker = job.IsOnSlowWorker && s.suspects[job.Worker]
+	job.IsOnGoodWorker = s.pastScore(job.Worker) < 0 && !job.IsOnSickWorker
+	job.IsAmongLast = s.found.Spent[0].Start > s.limits.hedgeWait()
 	return job
 }
 

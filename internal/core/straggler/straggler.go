@@ -5,7 +5,12 @@
 // their [Findings], and derives the [Limits] that say which jobs are behind. None of this bears on safety.
 package straggler
 
-import "math"
+import (
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
@@ -22,6 +27,8 @@ const (
 	leastMillis = 500
 	// So many copies of a job may end before the next has to wait.
 	promptCopies = 3
+	// MostSetAside bounds the copies of a job that go on beside a later one.
+	MostSetAside = 4
 	// Never is a limit that no job reaches.
 	Never = math.MaxUint64 >> 1
 )
@@ -34,16 +41,30 @@ type Job struct {
 	Age, Spent uint64
 	// Silence is the time since the last save, or since the youngest run began.
 	Silence uint64
-	// A survey sets IsOnSlowWorker. Only release 0.6 uses the other.
+	// A survey sets these. A worker is sick if it is slow, and has also lost a job to a run that began later.
 	IsOnSlowWorker, IsOnSickWorker bool
 	// HasLostWorker is set while its first claim only waits for its lease to end, or has been overtaken by a copy.
 	HasLostWorker bool
-	// Copy is the secret of its second claim, or 0.
+	// Copy is the secret of its latest copy, or 0 if that has ended.
 	Copy uint64
 	// Copier is the client of the latest copy. Since is that copy's age, or the time since it ended.
 	Copier, Since uint64
-	// While it has a copy, Ended counts those that were replaced. Otherwise it counts those that have failed, were lost, or have stopped a first run.
+	// While it has a copy, Ended counts those that were set aside or replaced. Otherwise it counts those that have failed, were lost, or have stopped a first run.
 	Ended uint32
+	// Company is encoded apart; see [Findings.Encode].
+	Company `msg:"-"`
+}
+
+// Company is what version 7 adds to a [Job].
+type Company struct {
+	// EarlierCopiers are the clients of the copies that are set aside, and go on.
+	EarlierCopiers []uint64
+	// HasRoom is set if a further copy on a further worker would stop no run.
+	HasRoom bool
+	// A survey sets IsAmongLast if its shard has begun none of the pattern's jobs for a while.
+	IsAmongLast bool
+	// It sets IsOnGoodWorker if the job's worker has finished others in their usual time, and has lost no long run since.
+	IsOnGoodWorker bool
 }
 
 // Limits say when a job is behind.
@@ -57,17 +78,14 @@ type Limits struct {
 // Unknown are the limits before any survey.
 var Unknown = Limits{Late: Never, Quiet: Never}
 
-// Wants reports whether a job should get a copy now, in place of the one that it may have.
+// Wants reports whether a job should get a copy now, beside those that it may have.
 // Both waits double with each copy, so a job that is merely long, or whose copies all fail, gets few.
 func (l Limits) Wants(job *Job) bool {
 	switch {
 	case l.Ousts(job):
 		return true
-	case job.Copy != 0 && job.Silence < job.Since: // The copy saves.
-		return job.Silence>>job.Ended > l.Quiet
-	case job.Copy != 0: // It has to fetch the state, and its first save waits for its second.
-		limit := min(l.Late, l.Quiet)
-		return job.Since>>job.Ended > limit+limit/2
+	case job.Copy != 0:
+		return l.isCopyOverdue(job) || l.hedges(job)
 	case job.Ended >= promptCopies && job.Since>>(job.Ended-promptCopies) < max(min(l.Late, l.Quiet)/8, leastMillis):
 		return false
 	case l.keepsSaving(job):
@@ -76,6 +94,23 @@ func (l Limits) Wants(job *Job) bool {
 		return l.isSlow(job) || job.Silence > l.Quiet || job.HasLostWorker
 	}
 }
+
+// isCopyOverdue reports whether a job's latest copy has been silent for longer than nearly all healthy ones.
+func (l Limits) isCopyOverdue(job *Job) bool {
+	if job.Silence < job.Since { // It saves.
+		return job.Silence>>job.Ended > l.Quiet
+	}
+	limit := min(l.Late, l.Quiet) // It has to fetch the state, and its first save waits for its second.
+	return job.Since>>job.Ended > limit+limit/2
+}
+
+// hedges reports whether a job gets a further copy long before its latest is overdue. With a sick first
+// run, the campaign's end rests on that copy alone, whose machine may have hung too. This stops no run.
+func (l Limits) hedges(job *Job) bool {
+	return job.HasRoom && job.IsAmongLast && job.IsOnSickWorker && job.Silence >= job.Since && job.Since>>job.Ended > l.hedgeWait()
+}
+
+func (l Limits) hedgeWait() uint64 { return max(l.Late/4, leastMillis) }
 
 // keepsSaving reports whether a job's only run is likely to save before a copy could, which ends that copy.
 func (l Limits) keepsSaving(job *Job) bool {
@@ -114,7 +149,7 @@ type Findings struct {
 	Lengths, Gaps   Spans
 	// Spent and Silences are those of the running jobs.
 	Spent, Silences Spans
-	// Only release 0.6 uses SickWorkers.
+	// SickWorkers are among the slow ones.
 	SlowWorkers, SickWorkers []uint64
 	// Behind are the jobs that the survey's limits want copied, those furthest behind first.
 	Behind []Job
@@ -127,6 +162,36 @@ func (f *Findings) Add(other *Findings) {
 	f.Gaps.Merge(other.Gaps)
 	f.Spent.Merge(other.Spent)
 	f.Silences.Merge(other.Silences)
+}
+
+// companies follows the findings of a shard of version 7, and has one for each job that is behind. Release 0.6 has fixed their arrays.
+type companies []Company
+
+// Encode returns a shard's answer.
+func (f *Findings) Encode() []byte {
+	var all companies
+	for i := range f.Behind {
+		all = append(all, f.Behind[i].Company)
+	}
+	encoded := wire.Append(nil, f)
+	if !slices.ContainsFunc(all, func(c Company) bool { return c.HasRoom || len(c.EarlierCopiers) > 0 }) {
+		return encoded
+	}
+	return wire.Append(encoded, all)
+}
+
+// Decode reads what Encode has returned.
+func (f *Findings) Decode(encoded []byte) error {
+	rest, err := f.UnmarshalMsg(encoded)
+	if err != nil || len(rest) == 0 {
+		return err
+	}
+	var all companies
+	_, err = all.UnmarshalMsg(rest)
+	for i := range min(len(all), len(f.Behind)) {
+		f.Behind[i].Company = all[i]
+	}
+	return err
 }
 
 // Limits returns those that follow from the findings of all shards.
@@ -166,9 +231,16 @@ type Taker struct {
 	IsSlow      bool
 }
 
+// isCopiedBy reports whether a worker runs a copy of the job, which a further one on that worker would replace.
+func (j *Job) isCopiedBy(worker uint64) bool {
+	return j.Copy != 0 && worker == j.Copier || slices.Contains(j.EarlierCopiers, worker)
+}
+
 // Doubt ranks the workers that suit a job. It is 0 if nothing speaks against this one.
 func (t Taker) Doubt(job *Job) int {
 	switch {
+	case job.isCopiedBy(t.Worker):
+		return 4
 	case t.IsSlow || t.Worker == job.Copier:
 		return 3
 	case !t.HasFinished:
@@ -188,6 +260,10 @@ func (l Limits) Suits(job *Job, taker Taker, waitedMillis uint64) bool {
 		return false
 	case (l.keepsSaving(job) || l.Ousts(job)) && !l.Relieves(job, taker):
 		return false
+	case job.Copy != 0 && job.isCopiedBy(taker.Worker) && !l.isCopyOverdue(job):
+		return false
+	case slices.Contains(job.EarlierCopiers, taker.Worker):
+		return waitedMillis > min(l.Late, l.Quiet)
 	case taker.IsSlow || taker.Worker == job.Copier:
 		return waitedMillis > min(l.Late, l.Quiet)/4
 	case taker.SharesHost || !taker.HasFinished:

@@ -7,6 +7,101 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Company) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "EarlierCopiers"
+	o = append(o, 0x84, 0xae, 0x45, 0x61, 0x72, 0x6c, 0x69, 0x65, 0x72, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.EarlierCopiers)))
+	for za0001 := range z.EarlierCopiers {
+		o = msgp.AppendUint64(o, z.EarlierCopiers[za0001])
+	}
+	// string "HasRoom"
+	o = append(o, 0xa7, 0x48, 0x61, 0x73, 0x52, 0x6f, 0x6f, 0x6d)
+	o = msgp.AppendBool(o, z.HasRoom)
+	// string "IsAmongLast"
+	o = append(o, 0xab, 0x49, 0x73, 0x41, 0x6d, 0x6f, 0x6e, 0x67, 0x4c, 0x61, 0x73, 0x74)
+	o = msgp.AppendBool(o, z.IsAmongLast)
+	// string "IsOnGoodWorker"
+	o = append(o, 0xae, 0x49, 0x73, 0x4f, 0x6e, 0x47, 0x6f, 0x6f, 0x64, 0x57, 0x6f, 0x72, 0x6b, 0x65, 0x72)
+	o = msgp.AppendBool(o, z.IsOnGoodWorker)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Company) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "EarlierCopiers":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EarlierCopiers")
+				return
+			}
+			if cap(z.EarlierCopiers) >= int(zb0002) {
+				z.EarlierCopiers = (z.EarlierCopiers)[:zb0002]
+			} else {
+				z.EarlierCopiers = make([]uint64, zb0002)
+			}
+			for za0001 := range z.EarlierCopiers {
+				z.EarlierCopiers[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "EarlierCopiers", za0001)
+					return
+				}
+			}
+		case "HasRoom":
+			z.HasRoom, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasRoom")
+				return
+			}
+		case "IsAmongLast":
+			z.IsAmongLast, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsAmongLast")
+				return
+			}
+		case "IsOnGoodWorker":
+			z.IsOnGoodWorker, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsOnGoodWorker")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Company) Msgsize() (s int) {
+	s = 1 + 15 + msgp.ArrayHeaderSize + (len(z.EarlierCopiers) * (msgp.Uint64Size)) + 8 + msgp.BoolSize + 12 + msgp.BoolSize + 15 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Findings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 9
@@ -308,5 +403,52 @@ func (z *Limits) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Limits) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z companies) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		o, err = z[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *companies) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(companies, zb0002)
+	}
+	for zb0001 := range *z {
+		bts, err = (*z)[zb0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z companies) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize
+	for zb0003 := range z {
+		s += z[zb0003].Msgsize()
+	}
 	return
 }

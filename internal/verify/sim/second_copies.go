@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/straggler"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -187,8 +188,10 @@ func (sc *secondCopies) checkCompany(t *world.Task, r *copiedRun) {
 		case !sc.areInForce(t, c, other, r):
 		case other.worker == r.worker || !other.worker.allowsCopies || !r.worker.allowsCopies || !other.note.IsSecondCopy && !r.note.IsSecondCopy:
 			s.Failf("job %d has two claims that must not run together: %+v and %+v", r.number, *other, *r)
+		case i > straggler.MostSetAside && sc.areInForce(t, c, append(slices.Clone(others[i-straggler.MostSetAside-1:i+1]), r)...):
+			s.Failf("job %d has too many claims", r.number)
 		case i > 0 && sc.areInForce(t, c, others[i-1], other, r):
-			s.Failf("job %d has three claims", r.number)
+			s.counts["copies set aside"]++
 		}
 	}
 	if count := c.do(t, wire.Request{Op: wire.OpCount, Space: s.space, Pattern: encode("job", r.number)}); count.Count+count.Claimed+count.Parked > 1 {

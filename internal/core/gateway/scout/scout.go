@@ -77,7 +77,8 @@ func (o *Offer) Command(attempt command.Request, lease wire.Lease, version uint3
 	limits := o.scout.limits
 	return &command.ClaimCopy{
 		Request: attempt, Holder: o.Holder, Replaces: o.Copy, Lease: lease,
-		Yields: !limits.Relieves(&o.Job, o.taker), Ousts: limits.Ousts(&o.Job), IsProven: o.taker.HasFinished && version >= wire.Version7,
+		Yields: !limits.Relieves(&o.Job, o.taker), Ousts: limits.Ousts(&o.Job),
+		IsProven: o.taker.HasFinished && !o.IsOnGoodWorker && version >= wire.Version7,
 	}
 }
 
@@ -163,7 +164,7 @@ func (s *scout) beginRound() {
 	}
 	r := &round{scout: s, slow: straggler.Suspects{}}
 	ask := &command.FindStragglers{Query: command.Query{Space: s.key.space, Pattern: []byte(s.key.pattern)}, Limits: s.limits}
-	ask.SlowWorkers = s.slow.List()
+	ask.SlowWorkers, ask.SickWorkers = s.slow.Lists()
 	for _, shard := range oldest.Value.(Taker).Shards() {
 		if !g.Links.IsStuck(shard) {
 			r.calls = append(r.calls, g.Links.Call(shard, ask, func(a *command.Answer) { r.answered(shard, a) }))
@@ -188,9 +189,9 @@ type round struct {
 
 func (r *round) answered(shard uint32, a *command.Answer) {
 	var found straggler.Findings
-	if a.Outcome.Status == command.Done && wire.Decode(a.Body, &found) == nil {
+	if a.Outcome.Status == command.Done && found.Decode(a.Body) == nil {
 		r.found.Add(&found)
-		r.slow.Add(found.SlowWorkers)
+		r.slow.Add(found.SlowWorkers, found.SickWorkers)
 		r.hasMoreSick = r.hasMoreSick || found.MayHaveMoreSick()
 		for _, job := range found.Behind {
 			r.offers = append(r.offers, &Offer{Shard: shard, Job: job, scout: r.scout, foundAt: r.scout.gateway.Now()})
@@ -300,7 +301,8 @@ func (s *scout) offer() (offered int) {
 			taker := s.takers.Front().Value.(Taker)
 			s.takers.MoveToBack(s.takers.Front())
 			w := taker.Worker()
-			seen := straggler.Taker{Worker: w.ID, SharesHost: w.Host == o.host, HasFinished: w.HasFinished, IsSlow: s.slow[w.ID]}
+			_, isSlow := s.slow[w.ID]
+			seen := straggler.Taker{Worker: w.ID, SharesHost: w.Host == o.host, HasFinished: w.HasFinished, IsSlow: isSlow}
 			if s.limits.Suits(&o.Job, seen, uint64((now-o.foundAt).Milliseconds())) && taker.IsIdle() {
 				if choices++; seen.Doubt(&o.Job) < leastDoubt {
 					chosen, o.taker, leastDoubt = taker, seen, seen.Doubt(&o.Job)

@@ -15,12 +15,12 @@ import (
 type FindStragglers struct {
 	Query
 	Limits straggler.Limits
-	// These are the workers that the last round has found on any shard. Only release 0.6 uses the second list.
+	// These are the workers that the last round has found on any shard.
 	SlowWorkers, SickWorkers []uint64
 }
 
 // ClaimCopy is an attempt of a claim that waits, and makes a second claim on a running job. It misses unless
-// Holder is still that job's first claim, and Replaces its second, or 0 if it has none.
+// Holder is still that job's first claim, and Replaces its latest copy, or 0 if it has none.
 type ClaimCopy struct {
 	Request
 	Holder, Replaces uint64
@@ -29,7 +29,7 @@ type ClaimCopy struct {
 	Yields bool
 	// Ousts ends the first claim instead of the second, which takes its place. From version 7, the second must have saved.
 	Ousts bool
-	// IsProven says that the worker has finished a job. It needs version 7.
+	// IsProven says that the worker has finished a job, and that nothing speaks for the holder's. It needs version 7.
 	IsProven bool `msg:"-"`
 	// Secret is the new claim's. The leader sets it.
 	Secret uint64

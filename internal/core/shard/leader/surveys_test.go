@@ -36,7 +36,7 @@ func (w *wideRig) survey(gateways int, late uint64, slow ...uint64) (found strag
 	}
 	for ; w.turn(); turns++ {
 	}
-	require.NoError(w.t, wire.Decode(answer.Body, &found))
+	require.NoError(w.t, found.Decode(answer.Body))
 	return found, turns
 }
 

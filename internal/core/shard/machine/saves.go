@@ -32,7 +32,7 @@ func (m *Machine) storeSave(space uint64, save *command.Save, outcome *command.O
 		return command.SaveClaimLost
 	}
 	holder := m.holderOf(claim)
-	if save.Refusal == command.SaveShadowed && m.Version() >= wire.Version7 && (!claim.IsCopy() || m.IsOvertaken(holder)) {
+	if save.Refusal == command.SaveShadowed && m.Version() >= wire.Version7 && (!claim.IsCopy() || !m.wouldStopARun(claim)) {
 		save = new(*save) // It is tentative, and stops no run.
 		save.Refusal = 0
 	}

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/secondcopy"
@@ -11,16 +12,18 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// A job may have two claims: its holder, and a second copy that began later. Only the holder stands for the job. It has the
-// note, and it alone is counted and listed. The copy has a lease and values of its own, and takes the holder's place if that
+// A job may have several claims: its holder, and second copies that began later. Only the holder stands for the job. It has the
+// note, and it alone is counted and listed. A copy has a lease and values of its own, and the oldest takes the holder's place if that
 // ends first. So a job is finished, handed back or parked only through its last claim.
 //
+// A further copy sets the latest one aside. That may be healthy and about to end, so it goes on, and may still save or finish.
+//
 // A copy begins from the job's save. A save is stored if its run descends from the stored state, and otherwise ends that run's
-// claim at no cost, so none waits for the other run. A holder's save therefore ends its copy. A copy's save overtakes the holder,
+// claim at no cost, so none waits for the other run. A stored save therefore ends all other copies. A copy's save overtakes the holder,
 // which stays until its own next save, since it may be about to finish. models/saves.pml checks all this.
 // second_copies_v6.go has what differs before version 7.
 
-// claimCopy makes a second claim on a job, in place of the one that it may have.
+// claimCopy makes a further claim on a job.
 func (m *Machine) claimCopy(c *command.ClaimCopy, _ *command.Pick) command.Outcome {
 	holder, pair := m.ClaimIn(c.Space, c.Holder), m.copies.Of(c.Holder)
 	if holder == nil || !holder.run.lease.SecondCopies || !c.Lease.SecondCopies || pair.Holder != c.Holder || pair.Copy != c.Replaces || m.hasMostClaims(c.Space) {
@@ -37,11 +40,12 @@ func (m *Machine) claimCopy(c *command.ClaimCopy, _ *command.Pick) command.Outco
 		holder = m.copyOf(holder)
 		m.promoteCopy(holder, m.holderOf(holder).Note())
 	}
-	replaces := m.Version() >= wire.Version7 && m.HasCopy(holder)
-	if replaces {
-		m.endCopyUncounted(holder)
+	replaces := false
+	if m.Version() >= wire.Version7 {
+		replaces = m.makeRoomForCopy(holder, c.Client)
+	} else {
+		m.endCopyOf(holder)
 	}
-	m.endCopyOf(holder)
 	// The tuple is cloned, or the copy would keep its holder's whole batch in memory.
 	outcome := command.Outcome{Status: command.Done, Count: 1, Secret: c.Secret, Tuples: bytes.Clone(holder.Tuple), Priority: holder.Bag().Priority()}
 	m.claims.add(c.Secret, m.originOf(c.Client), holder.Bag(), &c.Lease, 1, outcome.Tuples)
@@ -55,20 +59,49 @@ func (m *Machine) claimCopy(c *command.ClaimCopy, _ *command.Pick) command.Outco
 		pair.Replaced++
 	}
 	if pair.Copy, pair.Yields, pair.IsProven = c.Secret, c.Yields, c.IsProven; !pair.WasOvertaken {
-		if pair.KeptBefore = 0; holder.Saved() != nil {
-			pair.KeptBefore = holder.Saved().Kept
-		}
+		pair.KeptBefore = holder.keptValues()
 	}
 	m.copies.Put(pair)
 
 	note := betweenClaims(holder.Note())
 	if holder.client == c.Client { // A worker has replaced its own copy.
+		m.endOtherCopies(second)
 		m.promoteCopy(second, note)
 	} else {
 		note.IsSecondCopy = true
 	}
 	outcome.Notes = []wire.Note{note}
 	return outcome
+}
+
+// makeRoomForCopy sets a job's latest copy aside, and reports whether it has done that or ended one. It ends one
+// only if it is the same worker's, since two runs may share that worker's files, or if the job has as many as it may.
+func (m *Machine) makeRoomForCopy(holder *Claim, client uint64) (hasMade bool) {
+	for _, secret := range m.copies.Of(holder.Secret()).Copies() {
+		if own := m.claims.get(secret); own.client == client {
+			m.endUncounted(own)
+			hasMade = true
+		}
+	}
+	switch pair := m.copies.Of(holder.Secret()); {
+	case pair.Copy == 0:
+		return hasMade
+	case len(pair.Earlier) < straggler.MostSetAside:
+		pair.Copier = m.claims.get(pair.Copy).client
+		pair.SetAside()
+		m.copies.Put(pair)
+	default:
+		m.endUncounted(m.claims.get(pair.Copy))
+	}
+	return true
+}
+
+// keptValues counts those that the job's saves have kept.
+func (c *Claim) keptValues() uint32 {
+	if c.Saved() == nil {
+		return 0
+	}
+	return c.Saved().Kept
 }
 
 // pairOf returns a holder's pair. A job that has come back from its bag goes on with the count in its note.
@@ -82,23 +115,26 @@ func (m *Machine) pairOf(holder *Claim) secondcopy.Pair {
 
 func (m *Machine) loadCopies() {
 	m.copies = secondcopy.Load(m.store)
-	for pair := range m.copies.Pairs() {
-		m.claims.markAsCopy(m.claims.get(pair.Copy))
+	for secret := range m.copies.Copies() {
+		m.claims.markAsCopy(m.claims.get(secret))
 	}
 }
 
-// copyOf returns the second claim on a claim's job, which may be that claim itself, or nil.
+// copyOf returns a claim that is a copy, or else its job's oldest copy, or nil.
 func (m *Machine) copyOf(claim *Claim) *Claim {
 	if !claim.run.lease.SecondCopies {
 		return nil
 	}
-	if secret := m.copies.Of(claim.Secret()).Copy; secret != 0 {
-		return m.claims.get(secret)
+	if claim.IsCopy() {
+		return claim
+	}
+	if copies := m.copies.Of(claim.Secret()).Copies(); len(copies) > 0 {
+		return m.claims.get(copies[0])
 	}
 	return nil
 }
 
-// HasCopy reports whether a claim's job has two.
+// HasCopy reports whether a claim's job has several.
 func (m *Machine) HasCopy(claim *Claim) bool { return m.copyOf(claim) != nil }
 
 // holderOf returns the claim that stands for a claim's job.
@@ -109,11 +145,14 @@ func (m *Machine) holderOf(claim *Claim) *Claim {
 	return claim
 }
 
-// unpair is for a claim that is being removed. A holder takes its copy with it.
+// unpair is for a claim that is being removed. A holder takes its copies with it.
 func (m *Machine) unpair(claim *Claim) {
 	if pair := m.copies.Of(claim.Secret()); claim.IsCopy() {
 		pair.WasOvertaken = pair.IsOvertaken() && m.Version() >= wire.Version7
-		pair.Copy, pair.HasSaved, pair.Ended, pair.Copier, pair.EndedAt = 0, false, pair.Ended+1, claim.client, m.Stamp
+		if pair.Copy == claim.Secret() { // The others were counted when they were set aside.
+			pair.Ended, pair.Copier, pair.EndedAt = pair.Ended+1, claim.client, m.Stamp
+		}
+		pair.Drop(claim.Secret())
 		m.copies.Put(pair)
 		return
 	}
@@ -121,18 +160,28 @@ func (m *Machine) unpair(claim *Claim) {
 	m.copies.Delete(claim.Secret())
 }
 
+// endCopyOf ends all the copies of a holder's job.
 func (m *Machine) endCopyOf(holder *Claim) {
-	if second := m.copyOf(holder); second != nil {
+	for second := m.copyOf(holder); second != nil; second = m.copyOf(holder) {
 		m.removeClaim(second)
 	}
 }
 
-// promoteCopy ends a holder's claim, and has its copy stand for the job, with this note.
+// endOtherCopies ends all the copies of a claim's job but that claim, and counts none of them as fruitless.
+func (m *Machine) endOtherCopies(claim *Claim) {
+	for _, secret := range m.copies.Of(claim.Secret()).Copies() {
+		if secret != claim.Secret() {
+			m.endUncounted(m.claims.get(secret))
+		}
+	}
+}
+
+// promoteCopy ends a holder's claim, and has its oldest copy stand for the job, with this note. No other can have made the last save.
 func (m *Machine) promoteCopy(second *Claim, note wire.Note) {
 	holder, pair := m.holderOf(second), m.copies.Of(second.Secret())
 	m.copies.Delete(pair.Holder)
 	m.claims.promote(second)
-	if !pair.HasSaved {
+	if !pair.MadeLastSave(second.Secret()) {
 		note = betweenClaims(note)
 	}
 	if note != (wire.Note{}) {
@@ -142,33 +191,43 @@ func (m *Machine) promoteCopy(second *Claim, note wire.Note) {
 		m.saves.Taken(second.Bag().Space(), &note, -1)
 	}
 	m.removeClaim(holder)
-	pair.Holder, pair.Copy, pair.HasSaved, pair.WasOvertaken, pair.HasFailed = pair.Copy, 0, false, false, false
+	pair.Drop(second.Secret())
+	if pair.Holder, pair.WasOvertaken, pair.HasFailed = second.Secret(), false, false; len(pair.Copies()) > 0 {
+		pair.KeptBefore = second.keptValues()
+	}
 	m.copies.Put(pair)
 }
 
-// otherClaim returns the other claim on a claim's job, or nil.
-func (m *Machine) otherClaim(claim *Claim) *Claim {
-	if claim.IsCopy() {
-		return m.holderOf(claim)
+// otherClaims returns the other claims on a claim's job, oldest first.
+func (m *Machine) otherClaims(claim *Claim) (others []*Claim) {
+	if !m.HasCopy(claim) {
+		return nil
 	}
-	return m.copyOf(claim)
+	pair := m.copies.Of(claim.Secret())
+	for _, secret := range slices.Concat([]uint64{pair.Holder}, pair.Copies()) {
+		if secret != claim.Secret() {
+			others = append(others, m.claims.get(secret))
+		}
+	}
+	return others
 }
 
 // endOtherClaim leaves a claim alone on its job, which is about to end or go back.
 func (m *Machine) endOtherClaim(claim *Claim) {
 	if claim.IsCopy() {
+		m.endOtherCopies(claim)
 		m.promoteCopy(claim, m.holderOf(claim).Note())
 	} else {
 		m.endCopyOf(claim)
 	}
 }
 
-// takeBackOtherClaim lets a take-back of either claim bring the job back.
+// takeBackOtherClaim lets a take-back of any claim bring the job back.
 func (m *Machine) takeBackOtherClaim(claim *Claim) {
-	if other := m.otherClaim(claim); other != nil {
+	for _, other := range m.otherClaims(claim) {
 		m.takenBack.add(other.Secret())
-		m.endOtherClaim(claim)
 	}
+	m.endOtherClaim(claim)
 }
 
 // returnJob ends a claim that its worker hands on through no fault of the run. A copy that has saved
@@ -177,7 +236,7 @@ func (m *Machine) returnJob(claim *Claim, delayMillis uint64) {
 	switch {
 	case !claim.IsCopy() || !m.madeLastSave(claim):
 	case m.Version() >= wire.Version7:
-		m.endCopyUncounted(m.holderOf(claim))
+		m.endUncounted(claim)
 		return
 	default:
 		m.endOtherClaim(claim)
@@ -185,13 +244,12 @@ func (m *Machine) returnJob(claim *Claim, delayMillis uint64) {
 	m.handBackAhead(claim, claim.Note(), delayMillis)
 }
 
-func (m *Machine) endCopyUncounted(holder *Claim) {
-	if second := m.copyOf(holder); second != nil {
-		m.removeClaim(second)
-		pair := m.copies.Of(holder.Secret())
-		pair.Ended--
-		m.copies.Put(pair)
-	}
+func (m *Machine) endUncounted(second *Claim) {
+	before := m.copies.Of(second.Secret())
+	m.removeClaim(second)
+	pair := m.copies.Of(before.Holder)
+	pair.Ended = before.Ended
+	m.copies.Put(pair)
 }
 
 // endsOneOfTwo ends a claim without a result, and reports true, if its job has another. note is what that
@@ -212,8 +270,8 @@ func (m *Machine) endsOneOfTwo(claim *Claim, note wire.Note) bool {
 
 // A holder that stays silent while copy after copy fails may be hung, with a job that can only be parked. It may as well be healthy
 // and long, beside a broken machine. So it is given up only when two have failed since the last save, and so many have ended
-// by themselves, with doubling waits that its successor inherits. A worker that has never finished a job is the likelier to be broken,
-// and so is one that has had the last copy too, since its failures may all have one cause in its machine.
+// by themselves, with doubling waits that its successor inherits. The fewer are enough only if its worker has no good record.
+// The copy's must also have finished a job, and not have had the last copy too, since its failures may all have one cause in its machine.
 const patienceWithProven, patienceWithUnproven = 6, 11
 
 // answersForFailure returns the claim whose try a failed run uses up. If there is none, it ends that run's claim and returns nil.
@@ -227,6 +285,10 @@ func (m *Machine) answersForFailure(claim *Claim) *Claim {
 	}
 	holder := m.holderOf(claim)
 	pair, patience := m.copies.Of(holder.Secret()), uint32(patienceWithUnproven)
+	if pair.Copy != claim.Secret() {
+		m.removeClaim(claim)
+		return nil
+	}
 	if pair.IsProven && pair.Copier != claim.client {
 		patience = patienceWithProven
 	}
@@ -236,6 +298,7 @@ func (m *Machine) answersForFailure(claim *Claim) *Claim {
 	if m.removeClaim(claim); pair.Ended < patience || !hadFailed {
 		return nil
 	}
+	m.endCopyOf(holder) // Those that are set aside have been as silent.
 	note := m.noteWithCopies(holder)
 	note.Copies-- // Its successor outlasts two more failures, and so has twice its time.
 	m.replaceNote(holder, note)
@@ -282,14 +345,24 @@ func (m *Machine) SaveOf(claim *Claim) *wire.Saved { return m.holderOf(claim).Sa
 // madeLastSave reports whether the job's last save, and so its serial, is this claim's.
 func (m *Machine) madeLastSave(claim *Claim) bool {
 	if claim.IsCopy() {
-		return m.holderOf(claim).HasSaved() && m.copies.Of(claim.Secret()).HasSaved
+		return m.holderOf(claim).HasSaved() && m.copies.Of(claim.Secret()).MadeLastSave(claim.Secret())
 	}
 	return claim.HasSaved() && !m.IsOvertaken(claim)
 }
 
 // shouldHandOn reports whether a claim that is about to save has a copy that was made to relieve it.
 func (m *Machine) shouldHandOn(claim *Claim) bool {
-	return !claim.IsCopy() && m.HasCopy(claim) && !m.copies.Of(claim.Secret()).Yields
+	if claim.IsCopy() || !m.HasCopy(claim) {
+		return false
+	}
+	pair := m.copies.Of(claim.Secret())
+	return pair.Copy != 0 && !pair.Yields
+}
+
+// wouldStopARun reports whether a copy's save would overtake its holder, or end another copy.
+func (m *Machine) wouldStopARun(second *Claim) bool {
+	pair := m.copies.Of(second.Secret())
+	return !pair.IsOvertaken() || len(pair.Copies()) > 1
 }
 
 // noteGap records how long a run has gone without a save.
@@ -298,30 +371,31 @@ func (m *Machine) noteGap(claim *Claim) {
 	m.noteInRecords(claim.Bag(), func(r *straggler.Record) { r.Saved(gap) })
 }
 
-// beforeSave notes which of a job's claims is about to store a save in this note. A holder's save ends its copy.
+// beforeSave notes which of a job's claims is about to store a save in this note. That ends all other copies.
 func (m *Machine) beforeSave(claim *Claim, note *wire.Note) {
 	if !claim.run.lease.SecondCopies {
 		return
 	}
-	switch m.noteGap(claim); {
-	case claim.IsCopy():
-	case m.Version() >= wire.Version7:
-		m.endCopyUncounted(claim)
-	default:
+	if m.noteGap(claim); m.Version() >= wire.Version7 {
+		m.endOtherCopies(claim)
+	} else if !claim.IsCopy() {
 		m.endCopyOf(claim)
 	}
 	before := m.copies.Of(claim.Secret())
 	pair := before
+	if len(pair.Earlier) > 0 { // This copy was set aside.
+		pair.Copy, pair.Earlier, pair.Saver, pair.Yields, pair.IsProven = claim.Secret(), nil, 0, true, false
+	}
 	pair.HasFailed = false
 	if pair.HasSaved = claim.IsCopy(); pair.IsOutOfTries && note.Preemptions > 0 && note.Saved.HasAdvanced { // The save takes those tries back.
 		pair.IsOutOfTries, note.Error = false, ""
 	}
-	if pair != before {
+	if pair.HasSaved != before.HasSaved || before.HasFailed || pair.IsOutOfTries != before.IsOutOfTries {
 		m.copies.Put(pair)
 	}
 }
 
-// winJob comes just before a claim's finish. It ends the job's other claim, if any, and records the run's times for the search for stragglers.
+// winJob comes just before a claim's finish. It ends the job's other claims, and records the run's times for the search for stragglers.
 func (m *Machine) winJob(claim *Claim) {
 	if !claim.run.lease.SecondCopies {
 		return
@@ -330,15 +404,18 @@ func (m *Machine) winJob(claim *Claim) {
 	if m.IsOvertaken(claim) {
 		m.saves.DropKept(claim.Bag().Space(), claim.Saved(), m.copies.Of(claim.Secret()).KeptBefore)
 	}
-	var other *straggler.Job
-	if loser := m.otherClaim(claim); loser != nil {
-		other = new(m.describe(loser, m.ownTimeSince))
+	var losers []straggler.Job
+	for _, loser := range m.otherClaims(claim) {
+		losers = append(losers, m.describe(loser, m.ownTimeSince))
 		m.outrun.add(loser.Secret())
+	}
+	if len(losers) > 0 {
 		m.endOtherClaim(claim)
 	}
 	m.noteInRecords(claim.Bag(), func(r *straggler.Record) {
-		if r.Finish(&run); other != nil {
-			r.Outrun(other)
+		r.Finish(&run)
+		for i := range losers {
+			r.Outrun(&losers[i], &run)
 		}
 	})
 }
@@ -371,7 +448,12 @@ func (m *Machine) DescribeRun(holder *Claim, now uint64) straggler.Job {
 	job, pair := m.describe(holder, since), m.pairOf(holder)
 	job.Ended, job.Copier, job.Since = pair.Ended, pair.Copier, since(pair.EndedAt)
 	job.HasLostWorker = pair.WasOvertaken
-	if second := m.copyOf(holder); second != nil {
+	job.HasRoom = m.Version() >= wire.Version7 && len(pair.Earlier) < straggler.MostSetAside
+	for _, secret := range pair.Earlier {
+		job.EarlierCopiers = append(job.EarlierCopiers, m.claims.get(secret).client)
+	}
+	if pair.Copy != 0 {
+		second := m.claims.get(pair.Copy)
 		job.Copy, job.Copier, job.Since = second.Secret(), second.client, second.Age(now)
 		if job.Silence = m.describe(second, since).Silence; m.Version() >= wire.Version7 {
 			job.Ended = pair.Replaced

@@ -27,10 +27,13 @@ const mostRecords, mostKeyBytes = 256, 512
 
 // Pair is a claimed job that has had a second copy.
 type Pair struct {
-	// Holder is the secret of the claim that stands for the job. Copy is that of the other, or 0.
+	// Holder is the secret of the claim that stands for the job. Copy is that of its latest copy, or 0 if that has ended.
 	Holder uint64 `msg:"h"`
 	Copy   uint64 `msg:"c,omitempty"`
-	// HasSaved is set once that copy has saved, so that the holder no longer descends from the job's save.
+	// Earlier has the copies that further ones have set aside, oldest first. Saver is the one of them that made the job's last save, or 0.
+	Earlier []uint64 `msg:"e,omitempty"`
+	Saver   uint64   `msg:"v,omitempty"`
+	// HasSaved is set once the latest copy has saved, so that the holder no longer descends from the job's save.
 	// WasOvertaken is set if an earlier copy has done so.
 	HasSaved     bool `msg:"s,omitempty"`
 	WasOvertaken bool `msg:"o,omitempty"`
@@ -45,7 +48,7 @@ type Pair struct {
 	Ended   uint32 `msg:"n,omitempty"`
 	Copier  uint64 `msg:"w,omitempty"`
 	EndedAt uint64 `msg:"z,omitempty"`
-	// Replaced counts the copies that further ones have replaced. Before version 7, Ended does.
+	// Replaced counts the copies that further ones have set aside or replaced. Before version 7, Ended does.
 	Replaced uint32 `msg:"r,omitempty"`
 	// IsOutOfTries is set once a holder has failed the job's last try before version 7. The job is parked when its last claim ends.
 	IsOutOfTries bool `msg:"p,omitempty"`
@@ -54,10 +57,43 @@ type Pair struct {
 // IsOvertaken reports whether the holder no longer descends from the job's save.
 func (p Pair) IsOvertaken() bool { return p.HasSaved || p.WasOvertaken }
 
+// Copies returns the secrets of all the job's copies, oldest first.
+func (p Pair) Copies() []uint64 {
+	if p.Copy == 0 {
+		return p.Earlier
+	}
+	return append(slices.Clip(p.Earlier), p.Copy)
+}
+
+// MadeLastSave reports whether one of the job's copies has.
+func (p Pair) MadeLastSave(secret uint64) bool {
+	return secret == p.Saver || secret == p.Copy && p.HasSaved
+}
+
+// Drop takes a copy out of the pair.
+func (p *Pair) Drop(secret uint64) {
+	if secret == p.Copy {
+		p.Copy, p.HasSaved = 0, false
+		return
+	}
+	p.Earlier = slices.DeleteFunc(slices.Clone(p.Earlier), func(other uint64) bool { return other == secret })
+	if secret == p.Saver {
+		p.Saver = 0
+	}
+}
+
+// SetAside makes room for a further copy.
+func (p *Pair) SetAside() {
+	if p.HasSaved {
+		p.Saver, p.WasOvertaken = p.Copy, true
+	}
+	p.Earlier, p.Copy, p.HasSaved = p.Copies(), 0, false
+}
+
 // Table is one replica's.
 type Table struct {
 	store *store.Shard
-	// pairs has each under the secrets of both its claims.
+	// pairs has each under the secrets of all its claims.
 	pairs map[uint64]Pair
 	// records has those of bags, and of families under keys that lack the first field. unsaved lists those that have changed or gone.
 	records map[store.BagKey]*straggler.Record
@@ -103,11 +139,11 @@ func (t *Table) Of(secret uint64) Pair {
 	return Pair{Holder: secret}
 }
 
-// Pairs yields those that have both claims, in no fixed order.
-func (t *Table) Pairs() iter.Seq[Pair] {
-	return func(yield func(Pair) bool) {
+// Copies yields the secrets of all jobs' copies, in no fixed order.
+func (t *Table) Copies() iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
 		for secret, pair := range t.pairs {
-			if secret == pair.Copy && !yield(pair) {
+			if secret != pair.Holder && !yield(secret) {
 				return
 			}
 		}
@@ -116,14 +152,21 @@ func (t *Table) Pairs() iter.Seq[Pair] {
 
 // Put stores a pair in place of its holder's.
 func (t *Table) Put(pair Pair) {
-	delete(t.pairs, t.pairs[pair.Holder].Copy)
+	t.unlistCopies(t.pairs[pair.Holder])
 	t.list(pair)
 	t.store.Put(noSpace, pairKey(pair.Holder), wire.Append(nil, &pair))
 }
 
 func (t *Table) list(pair Pair) {
-	if t.pairs[pair.Holder] = pair; pair.Copy != 0 {
-		t.pairs[pair.Copy] = pair
+	t.pairs[pair.Holder] = pair
+	for _, secret := range pair.Copies() {
+		t.pairs[secret] = pair
+	}
+}
+
+func (t *Table) unlistCopies(pair Pair) {
+	for _, secret := range pair.Copies() {
+		delete(t.pairs, secret)
 	}
 }
 
@@ -131,7 +174,7 @@ func (t *Table) list(pair Pair) {
 func (t *Table) Delete(holder uint64) {
 	if pair, ok := t.pairs[holder]; ok {
 		delete(t.pairs, holder)
-		delete(t.pairs, pair.Copy)
+		t.unlistCopies(pair)
 		t.store.Delete(noSpace, pairKey(holder))
 	}
 }

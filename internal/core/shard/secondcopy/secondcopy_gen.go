@@ -10,56 +10,64 @@ import (
 func (z *Pair) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.Copy == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2
 	}
-	if z.HasSaved == false {
+	if z.Earlier == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
-	if z.WasOvertaken == false {
+	if z.Saver == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.HasFailed == false {
+	if z.HasSaved == false {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.KeptBefore == 0 {
+	if z.WasOvertaken == false {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Yields == false {
+	if z.HasFailed == false {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.IsProven == false {
+	if z.KeptBefore == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Ended == 0 {
+	if z.Yields == false {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Copier == 0 {
+	if z.IsProven == false {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.EndedAt == 0 {
+	if z.Ended == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Replaced == 0 {
+	if z.Copier == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.IsOutOfTries == false {
+	if z.EndedAt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000
+	}
+	if z.Replaced == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2000
+	}
+	if z.IsOutOfTries == false {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -75,56 +83,69 @@ func (z *Pair) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.Copy)
 		}
 		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "e"
+			o = append(o, 0xa1, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Earlier)))
+			for za0001 := range z.Earlier {
+				o = msgp.AppendUint64(o, z.Earlier[za0001])
+			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "v"
+			o = append(o, 0xa1, 0x76)
+			o = msgp.AppendUint64(o, z.Saver)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "s"
 			o = append(o, 0xa1, 0x73)
 			o = msgp.AppendBool(o, z.HasSaved)
 		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "o"
 			o = append(o, 0xa1, 0x6f)
 			o = msgp.AppendBool(o, z.WasOvertaken)
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "x"
 			o = append(o, 0xa1, 0x78)
 			o = msgp.AppendBool(o, z.HasFailed)
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "k"
 			o = append(o, 0xa1, 0x6b)
 			o = msgp.AppendUint32(o, z.KeptBefore)
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "y"
 			o = append(o, 0xa1, 0x79)
 			o = msgp.AppendBool(o, z.Yields)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "f"
 			o = append(o, 0xa1, 0x66)
 			o = msgp.AppendBool(o, z.IsProven)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "n"
 			o = append(o, 0xa1, 0x6e)
 			o = msgp.AppendUint32(o, z.Ended)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "w"
 			o = append(o, 0xa1, 0x77)
 			o = msgp.AppendUint64(o, z.Copier)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "z"
 			o = append(o, 0xa1, 0x7a)
 			o = msgp.AppendUint64(o, z.EndedAt)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "r"
 			o = append(o, 0xa1, 0x72)
 			o = msgp.AppendUint32(o, z.Replaced)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "p"
 			o = append(o, 0xa1, 0x70)
 			o = msgp.AppendBool(o, z.IsOutOfTries)
@@ -161,6 +182,31 @@ func (z *Pair) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Copy, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Copy")
+				return
+			}
+		case "e":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Earlier")
+				return
+			}
+			if cap(z.Earlier) >= int(zb0002) {
+				z.Earlier = (z.Earlier)[:zb0002]
+			} else {
+				z.Earlier = make([]uint64, zb0002)
+			}
+			for za0001 := range z.Earlier {
+				z.Earlier[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Earlier", za0001)
+					return
+				}
+			}
+		case "v":
+			z.Saver, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Saver")
 				return
 			}
 		case "s":
@@ -243,6 +289,6 @@ func (z *Pair) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Pair) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint32Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint32Size + 2 + msgp.BoolSize
+	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize + (len(z.Earlier) * (msgp.Uint64Size)) + 2 + msgp.Uint64Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint32Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint32Size + 2 + msgp.BoolSize
 	return
 }

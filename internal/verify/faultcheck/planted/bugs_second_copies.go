@@ -13,7 +13,7 @@ func inSickFleet(says string) goTest { return goTest{"./internal/verify/sim", "T
 var secondCopyBugs = []Bug{
 	{
 		Name:  "holder-outlives-its-copys-finish",
-		edits: []edit{{secondCopiesFile, "\tif claim.IsCopy() {\n\t\tm.promoteCopy(claim, m.holderOf(claim).Note())\n\t} else {", "\tif !claim.IsCopy() {"}},
+		edits: []edit{{secondCopiesFile, "\tif claim.IsCopy() {\n\t\tm.endOtherCopies(claim)\n\t\tm.promoteCopy(claim, m.holderOf(claim).Note())\n\t} else {", "\tif !claim.IsCopy() {"}},
 		flags: []string{"--workloads=copies"}, breaks: []verdict.Promise{verdict.OneResult, verdict.Live},
 	},
 	{
@@ -38,7 +38,7 @@ var secondCopyBugs = []Bug{
 	},
 	{
 		Name:  "copy-is-counted-after-a-restart",
-		edits: []edit{{secondCopiesFile, "\t\tm.claims.markAsCopy(m.claims.get(pair.Copy))\n", "\t\tm.claims.get(pair.Copy).run.copyUntil = stillCopy\n"}},
+		edits: []edit{{secondCopiesFile, "\t\tm.claims.markAsCopy(m.claims.get(secret))\n", "\t\tm.claims.get(secret).run.copyUntil = stillCopy\n"}},
 		test:  goTest{"./internal/verify/sim", "TestTwoClaimsAreStillOneJobAfterAllNodesHaveRestarted", "not counted once"},
 	},
 	{
@@ -48,13 +48,18 @@ var secondCopyBugs = []Bug{
 	},
 	{
 		Name:  "hung-copy-is-never-replaced",
-		edits: []edit{{stragglerFile, "return job.Since>>job.Ended > limit+limit/2", "return limit == 0"}},
+		edits: []edit{{stragglerFile, "return l.isCopyOverdue(job) || l.hedges(job)", "return job.Silence < job.Since && l.isCopyOverdue(job)"}},
 		test:  inSimulatedCopies("hung runs hold up the end"),
 	},
 	{
 		Name:  "further-copy-replaces-the-holder",
 		edits: []edit{{secondCopiesFile, "== nil, c.Ousts && pair.HasSaved", "== nil, pair.Copy != 0"}},
 		test:  inSickFleet("has stopped a healthy run"),
+	},
+	{
+		Name:  "further-copy-stops-the-earlier-one",
+		edits: []edit{{secondCopiesFile, "case len(pair.Earlier) < straggler.MostSetAside:", "case false:"}},
+		test:  goTest{"./internal/verify/sim", "TestACopyThatIsSetAsideOutlastsARestartAndMayFinishFirst", "has stopped the earlier one"},
 	},
 	{
 		Name:  "save-waits-for-a-copy",

@@ -16,7 +16,6 @@ import (
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/straggler"
 	"github.com/shardline/shardline/internal/protocol/tuple"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 const (
@@ -80,7 +79,7 @@ func (l *Leader) serve(c *kernel.Call, asked *command.FindStragglers) {
 	if asked.Limits != straggler.Unknown {
 		s.limits = asked.Limits
 	}
-	s.suspects.Add(asked.SlowWorkers)
+	s.suspects.Add(asked.SlowWorkers, asked.SickWorkers)
 	switch {
 	case !s.isWalking && (l.Now() >= s.restUntil || !s.last.HasLimits() && s.limits != straggler.Unknown): // The first walk only finds the limits.
 		l.beginWalk(s, c.Space, tuple.MustParsePattern(slices.Clone(c.Pattern)))
@@ -140,7 +139,7 @@ func (l *Leader) answerOf(survey *straggler.Survey) *command.Answer {
 		}
 		return straggler.Job{}, false
 	})
-	return &command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: wire.Append(nil, found)}
+	return &command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: found.Encode()}
 }
 
 // Tick forgets the patterns that no gateway asks about any more.
