@@ -6,4 +6,4 @@
 - **Fix.** A client that has none of its worker's addresses tells of nothing until a node has answered it. If it only has other names for the same nodes, the worker's own outage still excuses the run.
 - **Tests.** `TestAWrongAddressInAJobCostsATry` in `cli`, and `test_an_address_that_never_answers_is_trouble_only_if_the_workers`.
 - **Cost.** A job loses a try if it cannot reach a second cluster at all, or one dead node under another name.
-- **What remains.** A handler in Go or Python that lets such a client's own error escape is still excused, since that error is in the table.
+- **What remained.** A handler that let such a client's own error escape was [3372](3372-wrong-address-in-a-handler.md), and Python's `work` was [3692](3692-python-child-forgets-its-workers-nodes.md).

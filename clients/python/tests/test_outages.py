@@ -108,7 +108,8 @@ def test_a_loop_repeats_every_request_whose_error_will_pass(
 
     proxy.answer = refuse_each_kind_once
     loop(behind_proxy, until_done=True, tries=1, reads=[(str, 1)])
-    assert {wire.CLAIM, wire.FINISH, wire.RD, wire.COUNT, wire.WAIT} <= refused
+    read = wire.RDP if loop is by_work else wire.RD
+    assert {wire.CLAIM, wire.FINISH, read, wire.COUNT, wire.WAIT} <= refused
     assert_done_once(space, 1)
 
 

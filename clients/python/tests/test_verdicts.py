@@ -35,7 +35,7 @@ class Worker:
     ending: str = ""
 
 
-@dataclass
+@dataclass(eq=False)
 class Slot:
     worker: Worker
     free_at: float
@@ -54,7 +54,8 @@ class Campaign:
         ]
         self.tries = scenario.get("tries", 5)
         self.has_urgent = any(job.is_urgent for job in self.bag)
-        self.has_restarts = any("restarts_ms" in terms for terms in scenario["workers"])
+        # The idle slots, in the order in which they began to wait.
+        self.waiters, self.now = {}, 0
         self.workers = [
             Worker(terms, Health(terms.get("slots", 1)))
             for terms in scenario["workers"]
@@ -69,12 +70,25 @@ class Campaign:
 
     def play(self):
         for _ in range(1_000_000):
-            alive = [slot for slot in self.slots if slot.holding or not slot.worker.ending]
-            if not (alive and (self.bag or self.claimed)):
+            if not (self.bag or self.claimed) or not (slot := self.next_slot()):
                 return
-            slot = min(alive, key=lambda each: each.free_at)
+            self.now = slot.free_at
             (self.end if slot.holding else self.claim)(slot)
         pytest.fail("the campaign never ends")
+
+    def next_slot(self):
+        """A job that becomes due goes to the first waiter."""
+        self.waiters = {slot: None for slot in self.waiters if not slot.worker.ending}
+        alive = (slot for slot in self.slots if slot.holding or not slot.worker.ending)
+        busy = (slot for slot in alive if slot not in self.waiters)
+        slot = min(busy, key=lambda each: each.free_at, default=None)
+        if self.waiters and self.bag:
+            due_at = max(self.now, min(job.due_at for job in self.bag))
+            if slot is None or due_at <= slot.free_at:
+                slot = next(iter(self.waiters))
+                slot.free_at = due_at
+                del self.waiters[slot]
+        return slot
 
     def claim(self, slot):
         scenario, worker, now = self.scenario, slot.worker, slot.free_at
@@ -94,9 +108,9 @@ class Campaign:
             is_whole = "same_lengths" in scenario or (slot.fails and "gives_up" in scenario)
             millis *= 1 if is_whole else self.random.uniform(0.5, 1)
             slot.fails |= 1000 * now + millis > scenario.get("crash_ms", math.inf)
-        elif "restarts_ms" not in worker.terms and self.has_restarts:
-            millis = 10  # a waiting worker is served before one that has yet to start again
-        slot.free_at += millis / 1000
+            slot.free_at += millis / 1000
+        else:
+            self.waiters[slot] = None
 
     def end(self, slot):
         worker, job, seconds = slot.worker, slot.holding, slot.free_at - slot.started_at
@@ -117,7 +131,7 @@ class Campaign:
         worker = slot.worker
         health, now, verdict = worker.health, slot.free_at, Verdict.CHARGE
         doubt, streak_id = health.note_failure(failure), health.streak_id
-        aside = 0
+        aside, waiters = 0, sum(each.worker is not worker for each in self.waiters)
         if restart := worker.terms.get("restarts_ms"):
             worker.health = Health(1)
             slot.free_at += restart / 1000
@@ -125,7 +139,7 @@ class Campaign:
             oldest = max(now - each.started_at for each in self.slots if each.holding)
             finished = sum(w.finished for w in self.workers)
             fatal = Fatal(job.mark[0], now - job.mark[1], job.failures, failure.seconds, finished)
-            streak_id = fatal.judge(counts, 1 + len(self.delayed), False, oldest)
+            streak_id = fatal.judge(counts, 1 + len(self.delayed), waiters, oldest)
             if doubt and streak_id and not health.has_finished:
                 verdict = Verdict.PASS_OVER
                 aside = fatal.delay_seconds(streak_id) if job.is_urgent else 0
@@ -134,7 +148,8 @@ class Campaign:
             held, oldest = worker.held + len(self.delayed), 0
             if health.needs_oldest_run(counts, held, now):
                 oldest = max(now - each.started_at for each in self.slots if each.holding)
-            verdict = health.judge(doubt, counts, held, False, now, oldest)
+            others_wait = waiters > 0 and counts.claimed <= held
+            verdict = health.judge(doubt, counts, held, others_wait, now, oldest)
         job.due_at = now + max(aside, health.delay_seconds(job) if job.is_urgent else 0)
         if verdict is not Verdict.CHARGE:
             if streak := health.evidence.note_passed_over(job, streak_id):

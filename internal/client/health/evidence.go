@@ -58,7 +58,7 @@ func (e *evidence) succeeded(s Success) {
 		clear(e.known)
 		clear(e.refuted)
 	}
-	e.refute(s.Streak)
+	e.refute(streakOf(s.Streak))
 	if len(e.known)+len(e.strangers) == 0 {
 		return
 	}
@@ -90,7 +90,7 @@ func (e *evidence) failed(f Failure) (known bool) {
 	if _, known := e.known[f.Job]; known {
 		return true
 	}
-	streak := f.Mark.Streak
+	streak := streakOf(f.Mark.Streak)
 	isMarked := streak != 0 && !e.refuted[streak]
 	if isMarked && e.hasFinished && f.Mark.At <= e.lastStart {
 		e.known[f.Job] = knownJob{streak: streak}

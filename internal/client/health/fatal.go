@@ -20,6 +20,8 @@ type Fatal struct {
 	Held time.Duration
 	// Finished is that of the [Fleet].
 	Finished int64
+	// Waiters counts the claims of other workers that wait for a job.
+	Waiters uint64
 }
 
 // Judge passes the job over while another worker may yet do it. The census needs its OldestRun, or is nil.
@@ -30,18 +32,39 @@ func (f Fatal) Judge(c *Census) Verdict {
 	streak := fatalStreak(c.Waiting+c.Claimed+c.Parked, f.Finished)
 	othersHold := c.Claimed > c.Own
 	isAlone, outlastsThis := !othersHold && !c.OthersWait, othersHold && c.OldestRun > 2*f.Held
-	if isAlone || f.Streak == streak && (!outlastsThis || !f.New) {
+	switch {
+	case isAlone:
+		return Verdict{CostsTry: true}
+	case streakOf(f.Streak) != streak: // Waiting workers are served in order, so a healthy one may be the last of them.
+		return Verdict{Streak: streak + min(f.Waiters, turnsMask)}
+	case f.Streak != streak:
+		return Verdict{Streak: f.Streak - 1}
+	case !outlastsThis || !f.New:
 		return Verdict{CostsTry: true}
 	}
 	// An urgent job would be served first again. It is set aside, so that the next worker can finish another and then charge this one.
-	if f.Streak == streak && f.Urgent {
+	if f.Urgent {
 		return Verdict{Streak: streak, Delay: min(2*max(f.MarkAge, 0), longestFatalDelay)}
 	}
 	return Verdict{Streak: streak}
 }
 
-// fatalStreak names a state of the campaign, as Python's loops do. The name is above all those of newStreakID.
+// The names of such streaks are above all those of newStreakID. In a mark, their last bits count the workers whose turns are still to come.
+const (
+	firstFatalStreak = 3 << 61
+	partSize         = 1 << 20
+	turnsMask        = partSize - 1
+)
+
+// fatalStreak names a state of the campaign, as Python's loops do.
 func fatalStreak(unfinished, finished int64) uint64 {
-	const half = 1 << 30
-	return uint64(3<<61 + finished%half*half + unfinished%half)
+	return uint64(firstFatalStreak + (finished%partSize*partSize+unfinished%partSize)*partSize)
+}
+
+// streakOf returns the name in a mark.
+func streakOf(marked uint64) uint64 {
+	if marked < firstFatalStreak {
+		return marked
+	}
+	return marked &^ turnsMask
 }

@@ -59,17 +59,20 @@ type worker struct {
 type slot struct {
 	*worker
 	holding           *job
-	fails             bool
+	fails, isWaiting  bool
 	startedAt, freeAt time.Duration
 }
 
 // campaign plays workers against one bag on a simulated clock.
 type campaign struct {
 	scenario
-	random            *rand.Rand
-	bag, parked       []*job
-	workers           []*worker
-	slots             []*slot
+	random      *rand.Rand
+	bag, parked []*job
+	workers     []*worker
+	slots       []*slot
+	// waiters are the idle slots, in the order in which they began to wait.
+	waiters           []*slot
+	now               time.Duration
 	claimed, finished int
 	healthyCharged    int
 }
@@ -101,12 +104,7 @@ func (c *campaign) play(t *testing.T) {
 		if steps == 1_000_000 {
 			t.Fatal("the campaign never ends")
 		}
-		var w *slot
-		for _, other := range c.slots {
-			if (other.holding != nil || !other.stopped && !other.killed) && (w == nil || other.freeAt < w.freeAt) {
-				w = other
-			}
-		}
+		w := c.nextSlot()
 		switch {
 		case w == nil:
 			return
@@ -118,6 +116,40 @@ func (c *campaign) play(t *testing.T) {
 	}
 }
 
+// nextSlot returns the one whose event is next. A job that becomes due goes to the first waiter.
+func (c *campaign) nextSlot() (w *slot) {
+	c.waiters = slices.DeleteFunc(c.waiters, func(s *slot) bool {
+		s.isWaiting, s.freeAt = !s.stopped && !s.killed, c.now
+		return !s.isWaiting
+	})
+	for _, other := range c.slots {
+		if !other.isWaiting && (other.holding != nil || !other.stopped && !other.killed) && (w == nil || other.freeAt < w.freeAt) {
+			w = other
+		}
+	}
+	if len(c.waiters) > 0 && len(c.bag) > 0 {
+		first := slices.MinFunc(c.bag, func(a, b *job) int { return cmp.Compare(a.dueAt, b.dueAt) })
+		if at := max(first.dueAt, c.now); w == nil || at <= w.freeAt {
+			w, c.waiters = c.waiters[0], c.waiters[1:]
+			w.isWaiting, w.freeAt = false, at
+		}
+	}
+	if w != nil {
+		w.freeAt = max(w.freeAt, c.now)
+		c.now = w.freeAt
+	}
+	return w
+}
+
+func (c *campaign) otherWaiters(w *worker) (waiters uint64) {
+	for _, s := range c.waiters {
+		if s.worker != w {
+			waiters++
+		}
+	}
+	return waiters
+}
+
 func (c *campaign) claim(w *slot) {
 	now, failLength := w.freeAt, millis(cmp.Or(c.FailMillis, 10))
 	next := slices.IndexFunc(c.bag, func(j *job) bool { return j.urgent && j.dueAt <= now })
@@ -125,10 +157,7 @@ func (c *campaign) claim(w *slot) {
 		next = slices.IndexFunc(c.bag, func(j *job) bool { return j.dueAt <= now })
 	}
 	if next < 0 {
-		if w.RestartsMillis == 0 && slices.ContainsFunc(c.Workers, func(h hiring) bool { return h.RestartsMillis > 0 }) {
-			failLength = millis(10) // A waiting worker is served before one that has yet to start again.
-		}
-		w.freeAt += failLength
+		w.isWaiting, c.waiters = true, append(c.waiters, w)
 		return
 	}
 	w.holding, w.startedAt = c.bag[next], now
@@ -192,22 +221,25 @@ func (c *campaign) judge(w *slot, f Failure) Verdict {
 	now := w.freeAt
 	if w.RestartsMillis == 0 {
 		return w.Failed(f, func() *Census {
-			census := c.census(now, w.held)
+			census := c.census(now, w.worker)
 			if w.NeedsOldestRun(census) {
 				census.OldestRun = c.oldestRun(now)
 			}
 			return census
 		})
 	}
-	verdict, census := Verdict{CostsTry: true}, c.census(now, w.held)
+	verdict, census := Verdict{CostsTry: true}, c.census(now, w.worker)
 	if census.OldestRun = c.oldestRun(now); w.provenRuns == 0 {
-		verdict = Fatal{Streak: f.Mark.Streak, MarkAge: now - f.Mark.At, New: f.New, Urgent: f.Urgent, Held: f.Took, Finished: int64(c.finished)}.Judge(census)
+		verdict = Fatal{
+			Streak: f.Mark.Streak, MarkAge: now - f.Mark.At, New: f.New, Urgent: f.Urgent, Held: f.Took,
+			Finished: int64(c.finished), Waiters: c.otherWaiters(w.worker),
+		}.Judge(census)
 	}
 	w.Record, verdict.Pause = NewRecord(1), millis(w.RestartsMillis)
 	return verdict
 }
 
-func (c *campaign) census(now time.Duration, held int) *Census {
+func (c *campaign) census(now time.Duration, w *worker) *Census {
 	var delayed int64
 	for _, j := range c.bag {
 		if j.dueAt > now {
@@ -216,7 +248,7 @@ func (c *campaign) census(now time.Duration, held int) *Census {
 	}
 	return &Census{
 		Waiting: int64(len(c.bag)) - delayed, Claimed: int64(c.claimed) + delayed, Parked: c.ParkedBefore + int64(len(c.parked)),
-		Own: int64(held) + delayed, Delayed: delayed, At: time.Unix(0, 0).Add(now),
+		Own: int64(w.held) + delayed, Delayed: delayed, OthersWait: c.claimed <= w.held && c.otherWaiters(w) > 0, At: time.Unix(0, 0).Add(now),
 	}
 }
 

@@ -207,7 +207,7 @@ func firstParts(jobs []*claimed.Job) (parts [][]*claimed.Job) {
 // runPart ends the claims of some jobs, and adds the others to the parts.
 func (b *batch) runPart(jobs []*claimed.Job) (verdict health.Verdict, err error) {
 	if b.leavesToOthers(jobs[0]) { // A job that has failed is a part by itself.
-		return verdict, b.leaveToOthers(jobs[0])
+		return verdict, b.leaveToOthers(jobs[0], leftDelay, leftPause)
 	}
 	switch err := b.beforeAged(func(ctx context.Context) error { return b.ready(ctx, jobs) }); {
 	case errors.Is(err, errReadsWait):

@@ -3,6 +3,7 @@ package loop
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/shardline/shardline/internal/client/claimed"
@@ -37,7 +38,7 @@ func (l *loop) setAside(jobs []*claimed.Job) {
 		defer cancel()
 		err := (&Slot{loop: l}).awaitReads(ctx, jobs[0])
 		l.slowReads.Add(1)
-		first, isRefused := jobs[0], err != nil && ctx.Err() == nil
+		first, isRefused := jobs[0], err != nil && ctx.Err() == nil && !errors.Is(err, errNoMatch)
 		if isRefused {
 			jobs = jobs[1:]
 		}

@@ -123,11 +123,15 @@ func (c *chain) makeReady() bool {
 		return false
 	}
 	if c.leavesToOthers(c.job) {
-		c.fault = c.leaveToOthers(c.job)
+		c.fault = c.leaveToOthers(c.job, leftDelay, leftPause)
 		return false
 	}
 	if err := c.beforeAged(c.awaitAdmission); err != nil {
 		c.fault = c.giveUp(c.job, err)
+		return false
+	}
+	if c.lastFailure.Load() != nil && c.health.Broken() { // Another slot may have seen no job running, and be about to stop the loop.
+		c.fault = c.returnUnstarted(c.job)
 		return false
 	}
 	if !c.spread.Enter(c.job.Losses) {
@@ -155,6 +159,10 @@ func (c *chain) makeReady() bool {
 			c.takeSlot()
 			return c.job != nil && c.makeReady()
 		}
+	}
+	if errors.Is(err, errNoMatch) { // A delay would change the order of the jobs.
+		c.fault = c.leaveToOthers(c.job, 0, leftDelay)
+		return false
 	}
 	c.verdict, c.fault = c.blame(c.job, jobRun{started: c.started}, err, "its reads were refused")
 	return false

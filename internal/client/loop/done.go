@@ -59,7 +59,13 @@ func (s *Space) judge(ctx context.Context, spaceID uint64, c *Campaign, judging 
 	judging.AllowParked, judging.AllowEmpty = c.AllowParked, c.AllowEmpty
 	request := c.request(wire.OpWait, spaceID)
 	request.Judging = &judging
+	firstJobsBy := time.Now().Add(fromMillis(uint64(judging.FirstJobMillis)))
 	reply, err := s.Call(ctx, request)
+	if err == nil && reply.Verdict != nil && reply.Verdict.Ending == wire.CampaignLinked {
+		s.Session.Log("%s", reply.Verdict.Message)
+		judging.AsksForLinks, judging.FirstJobMillis = false, expectingJobs(firstJobsBy).FirstJobMillis
+		reply, err = s.Call(ctx, request) // It has the space's ID by now.
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +80,9 @@ func expectingJobs(until time.Time) wire.Judging {
 // AwaitCampaign is the wait of the command line, which expects jobs as a loop does.
 func (s *Space) AwaitCampaign(ctx context.Context, c *Campaign) (*wire.Verdict, error) {
 	for firstJobsBy := time.Now().Add(firstJobWait); ; {
-		if verdict, err := s.judge(ctx, 0, c, expectingJobs(firstJobsBy)); !s.givesMoreTime(err, &firstJobsBy) {
+		judging := expectingJobs(firstJobsBy)
+		judging.AsksForLinks = true
+		if verdict, err := s.judge(ctx, 0, c, judging); !s.givesMoreTime(err, &firstJobsBy) {
 			return verdict, err
 		}
 	}
@@ -97,7 +105,7 @@ func (s *Space) Wait(ctx context.Context, spaceID uint64, c *Campaign) (*wire.Ve
 	if deadline, ok := ctx.Deadline(); ok {
 		search = min(search, time.Until(deadline)/2)
 	}
-	return s.judge(ctx, spaceID, c, wire.Judging{SearchMillis: uint32(max(search.Milliseconds(), 1))})
+	return s.judge(ctx, spaceID, c, wire.Judging{SearchMillis: uint32(max(search.Milliseconds(), 1)), AsksForLinks: true})
 }
 
 // CheckNoneLeft returns [campaign.ErrJobsLeft] if a tuple is waiting or delayed that differs from a pattern only by int against float.
@@ -164,12 +172,17 @@ func (l *loop) getsNoFirstJob() bool {
 // awaitVerdict asks again at the loop's first claim, which proves that its stage has begun.
 func (l *loop) awaitVerdict(ctx context.Context, firstJobsBy time.Time) error {
 	if l.unclaimed.Err() == nil {
-		if _, err := l.space.judge(l.unclaimed, 0, &l.Campaign, expectingJobs(firstJobsBy)); l.unclaimed.Err() == nil || ctx.Err() != nil {
+		if err := l.judge(l.unclaimed, firstJobsBy, false); l.unclaimed.Err() == nil || ctx.Err() != nil {
 			return err
 		}
 	}
+	return l.judge(ctx, firstJobsBy, true)
+}
+
+// judge waits for the verdict on the loop's campaign.
+func (l *loop) judge(ctx context.Context, firstJobsBy time.Time, hasClaimed bool) error {
 	judging := expectingJobs(firstJobsBy)
-	judging.HasClaimed = true
+	judging.IsWorker, judging.HasClaimed = true, hasClaimed
 	_, err := l.space.judge(ctx, 0, &l.Campaign, judging)
 	return err
 }
@@ -201,9 +214,7 @@ func (l *loop) endAtLimit() error {
 			return ErrLimit
 		}
 	}
-	judging := expectingJobs(time.Now().Add(firstJobWait))
-	judging.HasClaimed = l.begunIn.Load() != 0
-	if _, err := l.space.judge(ctx, 0, &l.Campaign, judging); !l.passing(err) {
+	if err := l.judge(ctx, time.Now().Add(firstJobWait), l.begunIn.Load() != 0); !l.passing(err) {
 		return cmp.Or(err, errDone)
 	}
 	return ErrLimit

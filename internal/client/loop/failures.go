@@ -157,7 +157,7 @@ func (l *loop) censusWith(needsOldestRun func(*health.Census) bool) *health.Cens
 			return nil
 		}
 	}
-	c.OthersWait = c.Waiting == 0 && c.Claimed <= c.Own && l.othersWait(ctx)
+	c.OthersWait = c.Waiting == 0 && c.Claimed <= c.Own && l.otherWaiters(ctx) > 0
 	l.health.ExcuseRemoved(c, func() *health.Removals { return l.removals(ctx) })
 	return c
 }
@@ -190,8 +190,8 @@ func (l *loop) removals(ctx context.Context) *health.Removals {
 	return removals
 }
 
-// othersWait reports whether more claims are blocked on the loop's pattern than its own.
-func (l *loop) othersWait(ctx context.Context) bool {
+// otherWaiters counts the claims that are blocked on the loop's pattern, but for its own.
+func (l *loop) otherWaiters(ctx context.Context) uint64 {
 	own := l.blocked.Load()
 	bags, space, _ := l.space.listBags(ctx) // without an answer, nobody is known to wait
 	var waiters uint64
@@ -200,7 +200,7 @@ func (l *loop) othersWait(ctx context.Context) bool {
 			waiters += blocked.Waiters
 		}
 	}
-	return waiters > uint64(max(own, l.blocked.Load()))
+	return waiters - min(waiters, uint64(max(own, l.blocked.Load())))
 }
 
 // obey slows a slot down, or returns the error that stops the loop. The slot holds no claim.

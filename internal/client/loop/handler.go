@@ -114,6 +114,8 @@ type handling struct {
 	stop   context.CancelCauseFunc
 	// aging stops the run at its maximum age, or is nil.
 	aging *time.Timer
+	// early is set by whichever of the slot and a timer is first to see to the end of such a run.
+	early atomic.Pointer[earlyVerdict]
 	// started is when the run began. progress is nil until the handler asks for it.
 	started  time.Duration
 	progress atomic.Pointer[progress.Run]

@@ -566,30 +566,37 @@ func (l *loop) callHandler(claim *claimed.Job, others []*claimed.Job, slot *Slot
 	l.enterCallback()
 	hasReturned := false
 	defer func() {
-		switch wasStopped, isTooOld := h.end(); {
-		case isTooOld && !errors.Is(err, ErrNotStarted):
+		var early *earlyVerdict
+		wasStopped, isTooOld := h.end()
+		if isTooOld {
+			early = h.awaitEarlyVerdict()
+		}
+		switch {
+		case early != nil || isTooOld && !errors.Is(err, ErrNotStarted):
 			if err == nil && results != nil {
 				results.Release()
 			}
-			results, err = nil, h.excuseIfTroubled(errTooOld)
+			if results, err = nil, early; early == nil {
+				err = h.excuseIfTroubled(errTooOld)
+			}
 		case wasStopped && err == nil && slot.defers && results != nil && claim.HasParted(): // A program may trap its signal, and exit with 0.
 			results.Release()
 			results, err = nil, errLost
 		case wasStopped && err != nil && !errors.Is(err, ErrNotStarted):
 			err = errLost
 		}
-		claim.Run = l.meter.End(started, clock())
-		if run := h.progress.Load(); run != nil {
-			if claim.Run.Saves = run.Meter(); err == nil && l.Lease.SecondCopies {
-				run.NoteSuccess()
-			}
+		if early == nil {
+			h.endMeter(claim)
+		}
+		if run := h.progress.Load(); run != nil && err == nil && l.Lease.SecondCopies {
+			run.NoteSuccess()
 		}
 		if l.running.Add(-1) == 0 && l.noticed.Err() != nil {
 			l.noteVacated()
 		}
 		l.leaveCallback()
 		if !hasReturned {
-			l.unwind(claim, others, recover())
+			l.unwind(claim, others, early != nil, recover())
 		}
 	}()
 	results, err = handle(h, claim.Tuple)
@@ -598,7 +605,7 @@ func (l *loop) callHandler(claim *claimed.Job, others []*claimed.Job, slot *Slot
 }
 
 // unwind ends the loop after a handler's panic, which then continues, or after its runtime.Goexit.
-func (l *loop) unwind(claim *claimed.Job, others []*claimed.Job, panicked any) {
+func (l *loop) unwind(claim *claimed.Job, others []*claimed.Job, hasEnded bool, panicked any) {
 	cause := errGoexit
 	if panicked != nil {
 		cause = fmt.Errorf("panic: %v", panicked)
@@ -606,7 +613,9 @@ func (l *loop) unwind(claim *claimed.Job, others []*claimed.Job, panicked any) {
 	if len(others) > 0 {
 		l.ahead.handBack(others...)
 	}
-	_ = l.endPanicked(claim, fmt.Errorf("%w\n%.*s", cause, stackBytes, debug.Stack())) // the lease covers a failure here
+	if !hasEnded {
+		_ = l.endPanicked(claim, fmt.Errorf("%w\n%.*s", cause, stackBytes, debug.Stack())) // the lease covers a failure here
+	}
 	if panicked == nil {
 		l.stopOn(cause)
 		return

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/client/health"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 )
 
@@ -54,13 +55,55 @@ func (s *Slot) beginRun(first *claimed.Job, others []*claimed.Job, started time.
 		}
 	}
 	if s.loop.ageLimit > 0 {
+		claim := *first // A handler may change the original at any time.
 		h.aging = time.AfterFunc(first.Arrived+s.loop.ageLimit-clock(), func() {
 			if h.claims.CompareAndSwap(1, tooOld) {
 				h.stop(errLost)
+				time.AfterFunc(s.loop.SignalGrace+ageMargin/2, func() { h.judgeIfStuck(&claim) })
 			}
 		})
 	}
 	return h
+}
+
+// earlyVerdict is that on a run whose handler had not returned in time. It replaces all that the handler returns.
+type earlyVerdict struct {
+	// The others are set when done is closed.
+	done    chan struct{}
+	verdict health.Verdict
+	fault   error
+}
+
+func (*earlyVerdict) Error() string { return errTooOld.Error() }
+
+// judgeIfStuck ends the claim of a run that is too old and cannot be interrupted, before its shard counts a try.
+func (h *handling) judgeIfStuck(claim *claimed.Job) {
+	l, early := h.loop, &earlyVerdict{done: make(chan struct{})}
+	if !h.early.CompareAndSwap(nil, early) {
+		return
+	}
+	defer close(early.done)
+	run := jobRun{started: h.started, took: clock() - h.started}
+	h.endMeter(claim)
+	(&Slot{loop: l}).noteTry(run, claim)
+	early.verdict, early.fault = l.handlerFailed(claim, h.slot.Index, run, h.excuseIfTroubled(errTooOld))
+}
+
+// awaitEarlyVerdict follows the return of a handler that was too old. If it returns nil, there will be none.
+func (h *handling) awaitEarlyVerdict() *earlyVerdict {
+	early := h.early.Swap(new(earlyVerdict))
+	if early != nil {
+		<-early.done
+	}
+	return early
+}
+
+// endMeter gives a claim the times of its run.
+func (h *handling) endMeter(claim *claimed.Job) {
+	claim.Run = h.loop.meter.End(h.started, clock())
+	if run := h.progress.Load(); run != nil {
+		claim.Run.Saves = run.Meter()
+	}
 }
 
 // tooOld stands for the claims of a run that was stopped at its maximum age. The claim's end takes it lower.

@@ -23,7 +23,7 @@ const mostRereads = 2
 // A job's reads may keep a slot from other spaces for readsInTurn. That doubles, up to mostSlowReads times, while reads that have a match take longer.
 const readsInTurn, mostSlowReads = 500 * time.Millisecond, 8
 
-// claimCheck is how often a job that waits for its reads asks whether it is still claimed.
+// claimCheck is how often a job that waits for its reads asks whether it is still claimed. It waits no longer for one that has no match.
 const claimCheck = limits.DefaultLease
 
 // missingReads returns those that must be made before a job starts at this time.
@@ -47,6 +47,9 @@ func (p *pipeline) HasOldReads(job *claimed.Job, now time.Duration) bool {
 
 // errReadsWait says that a job must wait for its reads where it holds up no other space.
 var errReadsWait = errors.New("the job's reads have to wait")
+
+// errNoMatch says that a job should be left to other workers, since its read may be misspelt only on this one.
+var errNoMatch = errors.New("a read of the job has no match")
 
 // awaitOwnResults waits for the slot's unstored results that a job's reads could find, and outdates the reads made so far.
 func (s *Slot) awaitOwnResults(ctx context.Context) error {
@@ -107,13 +110,39 @@ func (s *Slot) awaitReads(ctx context.Context, job *claimed.Job) error {
 	if s.missingReads(job, clock()) == 0 {
 		return nil
 	}
-	if l := s.loop; l.ahead != nil && l.Slots > 1 && job.Unread == 0 && !lacksRead(job) && hasOldReads(job, clock()) && l.renewReads(ctx, job) {
+	began := clock()
+	if err := s.matchReads(ctx, job); err != nil || !s.loop.mayHaveLostSince(began) {
+		return err
+	}
+	return s.loop.confirm(ctx, job, false)
+}
+
+// mayHaveLostSince reports whether a claim may have run out during a wait, unknown to the session. That takes most of a lease
+// and a new connection, of which a process that was suspended has yet to learn.
+func (l *loop) mayHaveLostSince(began time.Duration) bool {
+	return l.arrival(began) == began || clock()-began > l.lease()
+}
+
+func (s *Slot) matchReads(ctx context.Context, job *claimed.Job) error {
+	l, jobs := s.loop, []*claimed.Job{job}
+	if l.ahead != nil && l.Slots > 1 && job.Unread == 0 && !lacksRead(job) && hasOldReads(job, clock()) && l.renewReads(ctx, job) {
 		return nil
 	}
-	if lacksRead(job) && !s.loop.hasHintedAtReads.Load() {
-		defer s.loop.hintAtMissingReads(ctx, job)()
+	if job.Unread != 0 || !lacksRead(job) { // A large match may take any time to come.
+		if err := s.read(ctx, wire.OpRdp, jobs); err != nil || !lacksRead(job) {
+			return err
+		}
 	}
-	return s.read(ctx, wire.OpRd, []*claimed.Job{job})
+	if !l.hasHintedAtReads.Load() {
+		defer l.hintAtMissingReads(ctx, job)()
+	}
+	brief, cancel := context.WithTimeout(ctx, claimCheck)
+	defer cancel()
+	err := s.read(brief, wire.OpRd, jobs)
+	if err != nil && brief.Err() != nil && ctx.Err() == nil {
+		return errNoMatch
+	}
+	return err
 }
 
 // read makes the jobs' missing reads, by rd or rdp. The first job is the oldest, so its claim speaks for all.

@@ -105,11 +105,11 @@ func (l *loop) leavesToOthers(claim *claimed.Job) bool {
 	return claim.Failures > 0 && l.health.LeavesToOthers(HashJob(claim.Tuple), claim.Failures, l.isLastTry(claim), func() health.Fleet { return l.survey(claim) })
 }
 
-// leaveToOthers returns an unstarted job to the front of its bag, after a delay in which the loop's own slots move on.
-func (l *loop) leaveToOthers(claim *claimed.Job) error {
-	defer pace.Sleep(l.claiming, leftPause)
+// leaveToOthers returns an unstarted job to the front of its bag after a delay, and rests its slot. Others get their turn in either.
+func (l *loop) leaveToOthers(claim *claimed.Job, delay, rest time.Duration) error {
+	defer pace.Sleep(l.claiming, rest)
 	group := claimed.Effects{}.Group(wire.EndReturn, []uint64{claim.ID.Secret})
-	group.DelayMillis = delayMillis(l.delay(leftDelay))
+	group.DelayMillis = delayMillis(l.delay(delay))
 	err := l.insist(l.ending, func() error { // Its group is refused only if the claim is gone.
 		_, err := l.space.callAtOnce(l.ending, &wire.Request{Op: wire.OpSettle, Space: claim.Terms.Space, Shard: claim.ID.Shard, Groups: []wire.Group{group}})
 		return err

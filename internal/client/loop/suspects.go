@@ -194,12 +194,17 @@ func (l *loop) admit(ctx context.Context, claim *claimed.Job, seat *seat) error 
 	}
 	// A job that waited long for its turn or its reply may have been lost meanwhile.
 	if alone || clock()-claim.Arrived > l.startLimit {
-		return l.insist(ctx, func() error {
-			_, err := claim.Call(ctx, &wire.Request{Op: wire.OpRenew, Alone: alone})
-			return err
-		})
+		return l.confirm(ctx, claim, alone)
 	}
 	return nil
+}
+
+// confirm returns an error unless a job is still claimed.
+func (l *loop) confirm(ctx context.Context, claim *claimed.Job, alone bool) error {
+	return l.insist(ctx, func() error {
+		_, err := claim.Call(ctx, &wire.Request{Op: wire.OpRenew, Alone: alone})
+		return err
+	})
 }
 
 // postpone sends an unstarted job to the back of its bag. If it waited here, it would share the next loss of the jobs that it waits for.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/client/health"
-	"github.com/shardline/shardline/internal/protocol/errcode"
 )
 
 // This file has the verdict on a run that has ended without results: what it costs, and who runs the job next.
@@ -29,14 +28,16 @@ import (
 //	failed in a slot or a worker in doubt     nothing                     to the back, and the worker slows down or ends
 //	failed otherwise                          a try, and at last parking  to the front after a delay, and preferably to another worker
 //
-// A run that reaches its maximum age has failed (lost.go). Package health decides who is in doubt, and how long a retry is left to others.
+// A run that reaches its maximum age has failed, even if its handler does not return (lost.go). Package health decides who is in doubt, and how long a retry is left to others.
 // Python's `jobs` gives the same verdicts in the rows that it has, and both are held to testdata/scenarios/verdicts.json and testdata/vectors/loop_errors.json.
 
 // handlerFailed ends the claim of a run whose handler has returned cause.
 func (l *loop) handlerFailed(claim *claimed.Job, slot int, run jobRun, cause error) (verdict health.Verdict, err error) {
 	_, aborted := errors.AsType[abortError](cause)
 	_, interrupted := errors.AsType[Interruption](cause)
-	switch {
+	switch early, isJudged := errors.AsType[*earlyVerdict](cause); {
+	case isJudged:
+		return early.verdict, early.fault
 	case IsLater(cause):
 		return l.sayLater(claim, cause)
 	case claim.HasParted() && (wasStoppedForLoss(cause) || l.isChargeable(cause)):
@@ -66,7 +67,7 @@ func (l *loop) isChargeable(cause error) bool {
 	_, excused := errors.AsType[excusedError](cause)
 	_, interrupted := errors.AsType[Interruption](cause)
 	return !aborted && !excused && !interrupted && !wasStoppedForLoss(cause) && !errors.Is(cause, ErrNotStarted) &&
-		l.working.Err() == nil && !errcode.IsTrouble(cause) && !IsLater(cause)
+		l.working.Err() == nil && !l.space.Session.IsShownTroubleBy(cause) && !IsLater(cause)
 }
 
 // chargeInSlot is charge, except that a failure costs nothing if its process or its slot seems to be at fault.
@@ -124,9 +125,15 @@ func (l *loop) endPanicked(claim *claimed.Job, cause error) error {
 		return l.fail(claim, cause, 0)
 	}
 	fleet, census := l.survey(claim), l.censusWith(func(c *health.Census) bool { return c.Claimed > c.Own })
+	waiters := uint64(0)
+	if census != nil && census.Waiting == 0 {
+		ctx, cancel := context.WithTimeout(l.working, censusWait)
+		defer cancel()
+		waiters = l.otherWaiters(ctx)
+	}
 	verdict := health.Fatal{
 		Streak: claim.Streak, MarkAge: l.markAge(claim), New: claim.Failures == 0, Urgent: claim.Priority > 0,
-		Held: clock() - claim.Arrived, Finished: fleet.Finished,
+		Held: clock() - claim.Arrived, Finished: fleet.Finished, Waiters: waiters,
 	}.Judge(census)
 	if !verdict.CostsTry {
 		return l.passOver(claim, cause, verdict)

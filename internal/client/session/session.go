@@ -147,7 +147,9 @@ func Dial(ctx context.Context, config Config) (*Session, error) {
 		}
 	}
 	conn, err := s.connectFirst(ctx)
-	if err != nil {
+	if errcode.Is(err, errcode.Unavailable) {
+		return nil, doubtfulError{err, slices.Concat(config.Addrs, config.spareAddrs)}
+	} else if err != nil {
 		return nil, err
 	}
 	s.life, s.stop = context.WithCancelCause(context.Background())

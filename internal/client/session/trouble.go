@@ -1,9 +1,12 @@
 package session
 
 import (
+	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -35,6 +38,26 @@ func (s *Session) MeetTrouble(err error) {
 	if s.troubles.last.Store(&Trouble{err, time.Now()}); s.config.gate != nil && !s.mayHaveWrongAddrs() {
 		s.config.gate.TellOfTrouble(err)
 	}
+}
+
+// doubtfulError has the code of a trouble, but may as well be its caller's doing. It comes from a client that
+// has never been answered at addrs, or from a request that was given up at its deadline with no wait for its outcome.
+type doubtfulError struct {
+	error
+	addrs []string
+}
+
+func (e doubtfulError) Unwrap() error { return e.error }
+
+// IsShownTroubleBy reports whether the error of any client is evidence of trouble. A doubtful one is only if it names a node of this session.
+func (s *Session) IsShownTroubleBy(err error) bool {
+	doubtful, isDoubtful := errors.AsType[doubtfulError](err)
+	if isTrouble := errcode.IsTrouble(err); !isTrouble || !isDoubtful {
+		return isTrouble
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(doubtful.addrs, func(addr string) bool { return slices.Contains(s.addrs, addr) })
 }
 
 // mayHaveWrongAddrs reports whether the job has chosen addresses of its own, at which no node has ever answered.

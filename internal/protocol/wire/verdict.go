@@ -17,6 +17,10 @@ type Judging struct {
 	SearchMillis uint32 `msg:"search_ms,omitempty"`
 	// OnlySearches has the node make that search at once, and answer with CampaignJobsLeft or CampaignDone.
 	OnlySearches bool `msg:"only_searches,omitempty"`
+	// IsWorker says that the request names all the stages which feed its Pattern, so that those named by other workers do not count.
+	IsWorker bool `msg:"is_worker,omitempty"`
+	// AsksForLinks has the node answer with CampaignLinked if it finds work in a stage that only workers have named.
+	AsksForLinks bool `msg:"asks_for_links,omitempty"`
 }
 
 // Verdict is how a campaign has ended.
@@ -28,6 +32,9 @@ type Verdict struct {
 	Parked       uint64 `msg:"parked,omitempty"`
 	ParkedStages string `msg:"parked_stages,omitempty"`
 }
+
+// CampaignLinked is no ending. Its Message names such stages, and the caller then asks again.
+const CampaignLinked = "linked"
 
 // The endings of a campaign. HTTP has the last three as the codes of errors.
 const (

@@ -9,6 +9,9 @@ class ShardlineError(Exception):
     """The base of every error here. `code` is the same in every language."""
 
     code = "error"
+    # It is set if the error may be its caller's doing: to the addresses of a client that has never
+    # been answered, or to none for a request that was given up with no wait for its outcome.
+    _doubtful_at: tuple[str, ...] | None = None
 
 
 class Refused(ShardlineError):

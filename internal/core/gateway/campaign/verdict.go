@@ -126,6 +126,10 @@ func (o *verdict) awaitQuiet() {
 func (o *verdict) noteWork(next func()) {
 	area, found := o.seat.FoundIn()
 	s := o.stage(found)
+	if s != nil && !s.isNamed && o.Judging.AsksForLinks {
+		o.tellOfLinks()
+		return
+	}
 	if s == nil || area != wire.Waiting || s.past == wire.PastSome {
 		next()
 		return
@@ -136,6 +140,18 @@ func (o *verdict) noteWork(next func()) {
 		return
 	}
 	o.ask(s.Span.Home(), &command.NoteStage{Query: o.queryOf(s), HasBegun: true}, func(*command.Answer) { next() })
+}
+
+// tellOfLinks ends the request with the stages that it has not named itself. One may be a mistake, and never end.
+func (o *verdict) tellOfLinks() {
+	var linked []string
+	for _, s := range o.stages {
+		if !s.isNamed && len(linked) < limits.Stages {
+			linked = append(linked, fmt.Sprintf("%.200s", notation.Text(s.Parsed.Encoded)))
+		}
+	}
+	message := "also waiting for the earlier stages that workers have named: " + strings.Join(linked, ", ")
+	o.Reply(&wire.Reply{Verdict: &wire.Verdict{Ending: wire.CampaignLinked, Message: message}})
 }
 
 func (o *verdict) queryOf(s *judgedStage) command.Query {
@@ -179,6 +195,9 @@ func (o *verdict) hearMarks(s *judgedStage, a *command.Answer, all *join) {
 		_ = wire.Decode(a.Body, &facts) // a leader has encoded it
 	}
 	s.isScattered = s.isScattered || facts.HasShrunk
+	if o.Judging.IsWorker && s == o.stages[0] {
+		return
+	}
 	for _, pattern := range facts.After {
 		if o.Ended() || o.stage(string(pattern)) != nil {
 			continue

@@ -3,11 +3,12 @@
 from __future__ import annotations
 
 import signal
+from collections.abc import Iterable
 
 from .._transport import wire
 from .._transport.reasons import CAUSE_BYTES, clip, with_host
 from .._transport.retry import TROUBLES as TROUBLES
-from ..errors import Closed, LoopError
+from ..errors import Closed, LoopError, ShardlineError
 
 # The statuses with which a signal handler usually exits.
 _CLEAN_EXITS = (None, 0, *(128 + number for number in (signal.SIGINT, signal.SIGTERM)))
@@ -15,7 +16,20 @@ _CLEAN_EXITS = (None, 0, *(128 + number for number in (signal.SIGINT, signal.SIG
 
 def is_jobs_error(error: BaseException | None) -> bool:
     """Return whether error is an ordinary exception that the job may have caused."""
-    return isinstance(error, Exception) and not isinstance(error, (Closed, LoopError, *TROUBLES))
+    others = Closed, LoopError, *TROUBLES
+    return isinstance(error, Exception) and (not isinstance(error, others) or is_doubtful(error))
+
+
+def is_doubtful(error: BaseException | None) -> bool:
+    """Return whether error looks like the cluster's trouble, but may be its caller's doing."""
+    return isinstance(error, ShardlineError) and error._doubtful_at is not None
+
+
+def shows_trouble(error: BaseException | None, nodes: Iterable[str]) -> bool:
+    """Return whether error is evidence of trouble. A doubtful one must name one of these nodes."""
+    return isinstance(error, TROUBLES) and (
+        error._doubtful_at is None or not set(nodes).isdisjoint(error._doubtful_at)
+    )
 
 
 def is_failed_exit(error: BaseException) -> bool:

@@ -114,9 +114,15 @@ def wait(
         allow_empty=bool(allow_empty),
         search_ms=max(1, millis(min(_SEARCH_SECONDS, (deadline - time.monotonic()) / 2))),
     )
-    call = Call({**request, "space": first.request["space"]}, verdict.check)
-    call.timeout, call.follows_earlier_jobs = _seconds_until(deadline), True
-    yield call
+    for asks_for_links in (True, False):
+        judging = {**request["judging"], "asks_for_links": asks_for_links}
+        call = Call({**request, "judging": judging, "space": first.request["space"]}, dict)
+        call.timeout, call.follows_earlier_jobs = _seconds_until(deadline), True
+        reply = yield call
+        if not (links := verdict.links_in(reply)):
+            break
+        warn(links)
+    verdict.check(reply)
 
 
 def _seconds_until(deadline: float) -> float | None:
@@ -238,6 +244,7 @@ class Campaign:
             allow_parked=options.allow_parked,
             allow_empty=options.allow_empty,
             expects_jobs=True,
+            is_worker=True,
             first_job_ms=millis(_seconds_until(self._first_jobs_by) or 0),
             has_claimed=self._space_id is not None,
         )

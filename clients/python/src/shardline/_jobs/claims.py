@@ -58,6 +58,7 @@ if TYPE_CHECKING:
 # A job that has been lost this often beside others may be what killed their workers.
 _SUSPECT_LOSSES = 8
 _HAND_BACK_SECONDS = 2.0
+_LEFT_SECONDS = 0.2
 # A claim that wins at its time-out has this much longer for its reads.
 _LATE_READ_SECONDS = 1.0
 _CLAIM_ID_LAYOUT = ">QIQ"
@@ -556,6 +557,12 @@ class BaseJob(Results):
             pass
         self._leave_loop()
 
+    def _leave_to_others(self) -> Steps[None]:
+        """Put an unstarted job back at the front of its bag, and give others time to take it."""
+        yield from self._releasing_on_error(_return_unstarted([self._claimed]))
+        self._note_end({})
+        yield _LEFT_SECONDS
+
     def _releasing_on_error(self, steps: Steps[T]) -> Steps[T]:
         try:
             return (yield from steps)
@@ -603,9 +610,14 @@ class BaseJob(Results):
         return goes_on
 
     def _is_clusters_fault(self, error: BaseException | None) -> bool:
-        """A time-out is, if a call has met the cluster's trouble since the job started."""
-        if isinstance(error, TimeoutError) and self._client and not self._client.closed:
-            return self._client.link().troubled_at >= self._started_at
+        """A time-out or a doubtful error is, if the job's own client has met trouble in its run."""
+        client = self._client
+        if client is None or client.closed:
+            return isinstance(error, blame.TROUBLES)
+        if isinstance(error, TimeoutError) or blame.is_doubtful(error):
+            nodes = [*client.target.addresses, *client.book.read()]
+            has_met_trouble = client.link().troubled_at >= self._started_at
+            return has_met_trouble or blame.shows_trouble(error, nodes)
         return isinstance(error, blame.TROUBLES)
 
     def _say_later(self, later: Later) -> Steps[None]:

@@ -13,6 +13,8 @@ from collections.abc import Hashable
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from .fatal import streak_of
+
 _MOST_KNOWN_JOBS = 100_000
 
 
@@ -68,7 +70,7 @@ class Evidence:
         if len(self.known) + len(self._refuted) > _MOST_KNOWN_JOBS:
             self.known.clear()
             self._refuted.clear()
-        self._refute(streak)
+        self._refute(streak_of(streak))
         for own in self.known.pop(job, None), self.strangers.pop(job, None):
             self._refute(own.streak if own else 0)
         for failed, other in list(self.strangers.items()):
@@ -87,7 +89,7 @@ class Evidence:
         """Return whether the job is known."""
         if failure.job in self.known:
             return True
-        streak = failure.streak
+        streak = streak_of(failure.streak)
         is_marked = streak != 0 and streak not in self._refuted
         if is_marked and failure.passed_over_at <= self._last_start:
             self.known[failure.job] = _Known(streak)

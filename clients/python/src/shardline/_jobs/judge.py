@@ -80,9 +80,8 @@ class Judge:
         held += 0 if counts is None else counts.delayed  # no other worker holds those either
         others_wait = False
         if counts is not None and counts.waiting == 0 and counts.claimed <= held:
-            others_wait = yield from survey.has_waiters(
-                options.space, options.pattern, COUNT_SECONDS
-            )
+            waiters = yield from survey.count_waiters(options.space, options.pattern, COUNT_SECONDS)
+            others_wait = waiters > 0
         yield from self._excuse_removed(counts)
         now, oldest_run = time.monotonic(), 0.0
         if counts is not None and self._health.needs_oldest_run(counts, held, now):
@@ -106,19 +105,19 @@ class Judge:
         counts = yield from self._campaign.count()
         if counts is None:
             return Verdict.PASS_OVER
-        held, others_wait, oldest_run = max(1, count_held()) + counts.delayed, False, 0.0
+        held, waiters, oldest_run = max(1, count_held()) + counts.delayed, 0, 0.0
         if counts.claimed > held:
             try:
                 oldest_run = yield from survey.oldest_run(*where)
             except ShardlineError:
                 return Verdict.PASS_OVER
-        elif counts.waiting == 0:
-            others_wait = yield from survey.has_waiters(*where)
+        if counts.waiting == 0:
+            waiters = yield from survey.count_waiters(*where)
         finished = yield from survey.count_finished(*where)
         now = time.monotonic()
         mark_age = now - job.passed_over_at
         fatal = Fatal(job.streak, mark_age, job.failures, now - started_at, finished)
-        if streak := fatal.judge(counts, held, others_wait, oldest_run):
+        if streak := fatal.judge(counts, held, waiters, oldest_run):
             self._fatal_streaks[job.claim] = streak
             self._fatal_delays[job.claim] = fatal.delay_seconds(streak) if job.priority > 0 else 0
         return Verdict.PASS_OVER if streak else Verdict.CHARGE

@@ -12,9 +12,9 @@ from typing import Any, TypeVar
 
 from .._log import warn
 from .._saves import may_resume
-from .._transport import lifecycle
+from .._transport import lifecycle, wire
 from .._transport.call import Call, Steps
-from .._transport.retry import insist_on
+from .._transport.retry import insist, insist_on
 from .._transport.wire import CLAIM, ClaimID, Message
 from ..errors import ClaimLost, Timeout, WorkerFailing
 from . import claims
@@ -94,8 +94,12 @@ class JobLoop:
             if not self._start_at_once(job):
                 gives_way_until = gives_way_until or time.monotonic() + _GIVE_WAY_SECONDS
                 try:
-                    yield from job._releasing_on_error(self._prepare(job, gives_way_until))
+                    steps = job._releasing_on_error(self._prepare(job, gives_way_until))
+                    is_ready = yield from steps
                 except (ClaimLost, Timeout):
+                    continue
+                if not is_ready:
+                    yield from job._leave_to_others()
                     continue
             self._current, job._started_at = granted[0], time.monotonic()
             self._started += 1
@@ -163,7 +167,7 @@ class JobLoop:
     def _may_feed_pool(self) -> bool:
         return self._is_passed_on or self._forks_before != lifecycle.forks
 
-    def _prepare(self, job: BaseJob, gives_way_until: float) -> Steps[None]:
+    def _prepare(self, job: BaseJob, gives_way_until: float) -> Steps[bool]:
         """Wait while a suspect runs, or as a suspect until alone, and then for the job's reads."""
         if self._may_feed_pool():
             yield from self._refuse_broken_pool(job)
@@ -179,19 +183,25 @@ class JobLoop:
             yield _TURN_POLL_SECONDS
         if job._claimed.is_suspect:
             yield from insist_on(lambda: claims.renew_alone(job._claimed))
-        if self.options.reads.encoded:
-            yield from self._await_reads(job, claimed_at)
+        return not self.options.reads.encoded or (yield from self._await_reads(job, claimed_at))
 
-    def _await_reads(self, job: BaseJob, claimed_at: float) -> Steps[None]:
-        """Look now and then whether the job is still claimed, but leave slow reads their time."""
-        options, look_after = self.options, _CLAIM_CHECK_SECONDS
+    def _await_reads(self, job: BaseJob, claimed_at: float) -> Steps[bool]:
+        """Leave slow reads their time, but return False if one still has no match after a while.
+
+        It may be misspelt only on this worker.
+        """
+        options, lease = self.options, wire.lease_seconds(self.options.terms)
+        look_after = _CLAIM_CHECK_SECONDS
+        confirm = partial(claims.renew, job._claimed)
         while True:
-            timeout = options.patience or look_after
+            timeout, began = options.patience or look_after, time.monotonic()
             try:
                 job.reads, _ = yield from options.reads.await_matches(
                     options.space, job.tuple, job._claimed.reads, claimed_at, timeout
                 )
-                return
+                if time.monotonic() - began > lease / 2:  # The claim may have run out.
+                    yield from insist_on(confirm)
+                return True
             except Timeout:
                 if not self._has_hinted_at_reads:
                     self._has_hinted_at_reads = True
@@ -199,7 +209,10 @@ class JobLoop:
                     warn(f"jobs wait to start until these reads have a match: {missing:.1000}")
                 if options.patience:
                     raise
-            yield from insist_on(lambda: claims.renew(job._claimed))
+            found = yield from insist(partial(options.reads.complete, options.space, job.tuple, ()))
+            if None in found:
+                return False
+            yield from insist_on(confirm)
             look_after += _CLAIM_CHECK_SECONDS
 
     def _refuse_broken_pool(self, job: BaseJob) -> Steps[None]:

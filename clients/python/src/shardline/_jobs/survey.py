@@ -39,15 +39,16 @@ def count_finished(space: str, pattern: bytes, timeout: float) -> Steps[int]:
     return sum(bag.get("done", 0) for bag in _bags_of(space_id, [pattern], listing))
 
 
-def has_waiters(space: str, pattern: bytes, timeout: float) -> Steps[bool]:
-    """Return whether some request is known to be blocked on this very pattern."""
+def count_waiters(space: str, pattern: bytes, timeout: float) -> Steps[int]:
+    """Return how many requests are known to be blocked on this very pattern."""
     try:
         space_id, listing = yield from _list_bags(space, timeout)
     except ShardlineError:
-        return False
-    return any(
-        row["space"] == space_id and base64.b64decode(row["pattern"]) == pattern
+        return 0
+    return sum(
+        row["waiters"]
         for row in listing["blocked"]
+        if row["space"] == space_id and base64.b64decode(row["pattern"]) == pattern
     )
 
 

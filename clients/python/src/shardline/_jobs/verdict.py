@@ -26,6 +26,12 @@ def failure(ending: str, message: str) -> LoopError:
     return error(f"{message}; {_REMEDIES[error]}")
 
 
+def links_in(reply: Message) -> str:
+    """Return the text of a reply that only names the stages for which its wait must go on."""
+    found = reply.get("verdict", {})
+    return str(found["message"]) if found.get("ending") == "linked" else ""
+
+
 def check(reply: Message) -> None:
     """Raise unless the reply to such a wait says that the campaign is done."""
     if "verdict" not in reply:

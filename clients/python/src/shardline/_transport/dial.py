@@ -106,8 +106,22 @@ def find_cluster(target: Target) -> int | None:
 
 def is_elsewhere(target: Target) -> bool:
     """Say whether a worker runs this program, and target has none of its addresses."""
+    addresses = workers_addresses()
+    return bool(addresses) and set(addresses).isdisjoint(target.addresses)
+
+
+def workers_addresses() -> list[str]:
+    """Return the nodes of the worker that runs this program, if one does."""
     _, has_addresses, addresses = os.environ.get("SHARDLINE_CLUSTER", "").partition("@")
-    return bool(has_addresses) and set(addresses.split(",")).isdisjoint(target.addresses)
+    return addresses.split(",") if has_addresses else _kept_addresses
+
+
+_kept_addresses: list[str] = []
+
+
+def keep_workers_addresses() -> None:
+    """Call this before a worker's child gets its program's environment back."""
+    _kept_addresses[:] = workers_addresses()
 
 
 def find_space(name: str | None) -> str:

@@ -518,7 +518,7 @@ class Engine:
     def _tell(self, call: Call[Any], outcome: Message | errors.ShardlineError) -> None:
         if call.reply is None and call.error is None:
             if isinstance(outcome, errors.ShardlineError):
-                if isinstance(outcome, TROUBLES):
+                if isinstance(outcome, TROUBLES) and outcome._doubtful_at is None:
                     self.meet_trouble(outcome)
                 call.error = outcome
             else:
@@ -627,7 +627,9 @@ class Engine:
             call.request["cancel"] = True
             self._send(call)
         if call.sent and _changes_setting(call.request):  # An older node would run a repeat.
-            self._end(call, errors.OutcomeUnknown("timed out, and the setting may have changed"))
+            unknown = errors.OutcomeUnknown("timed out, and the setting may have changed")
+            unknown._doubtful_at = ()
+            self._end(call, unknown)
         elif call.sent and call.request["op"] not in wire.READS:
             if call.timeout is not None:
                 self._set_deadline(call, _CONFIRM_SECONDS)

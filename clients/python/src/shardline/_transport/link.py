@@ -81,7 +81,7 @@ class Link:
     def __init__(self, target: Target, cluster: int | None, book: AddressBook) -> None:
         self.pid = os.getpid()
         self._gate = Gate.of_this_process()
-        self._is_elsewhere = is_elsewhere(target)
+        self._is_elsewhere, self._given_addresses = is_elsewhere(target), tuple(target.addresses)
         self._dialer = self._trial_dialer = Dialer(target, cluster, book)
         # It is set while the nodes that a move has named are being tried.
         self._toward_dialer: Dialer | None = None
@@ -158,6 +158,8 @@ class Link:
     def meet_trouble(self, trouble: object) -> None:
         """Note the cluster's trouble, which then costs the running job no try."""
         self._engine.troubled_at = time.monotonic()
+        if isinstance(trouble, errors.Unavailable) and not self.connections:
+            trouble._doubtful_at = self._given_addresses
         # If such addresses are other names for the worker's nodes, it meets their outage itself.
         may_have_wrong_addresses = self._is_elsewhere and not self.connections
         if self._gate is not None and not may_have_wrong_addresses:
