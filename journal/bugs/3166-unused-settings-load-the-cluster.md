@@ -14,4 +14,4 @@
 
 The machine has no one place at which a size changes. So after any entry, a booking compares the sizes of the spaces that the shard holds something of, and four times a second those of all. An idle shard compares none.
 
-`TestUnusedQuotasCostNothingAndStayExact` shows it. The cost is one more round trip after shard 0 changes its leader. Setting or ending a quota still makes each shard send one whole booking.
+`TestUnusedQuotasCostNothingAndStayExact` shows it. The cost is one more round trip after shard 0 changes its leader.

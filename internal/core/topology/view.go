@@ -4,6 +4,7 @@ package topology
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/consensus"
@@ -45,6 +46,9 @@ type View struct {
 	withPolicies []uint64
 	// gateways is worked out when the first client comes.
 	gateways func() *gateways
+	// See changes.go.
+	changes      *atomic.Pointer[policyChanges]
+	bagsForHomes func() []admin.BagRecord
 }
 
 // NewView indexes a version of the catalog.
@@ -61,6 +65,7 @@ func NewView(state *catalog.State) *View {
 		v.byName[space.Name], v.byID[space.ID] = admin.Space(space), admin.Space(space)
 	}
 	v.indexPolicies()
+	v.changes, v.bagsForHomes = new(atomic.Pointer[policyChanges]), sync.OnceValue(v.listBagsForHomes)
 	return v
 }
 

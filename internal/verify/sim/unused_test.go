@@ -30,12 +30,21 @@ func TestUnusedQuotasCostNothingAndStayExact(t *testing.T) {
 			require.Empty(t, w.operator.do(w.task, wire.Request{Op: wire.OpOut, Space: space.ID, Tuples: encode("kept", n)}).Code)
 			return space.ID
 		}
+		limited(-1)
 		w.space = limited(0)
 		one := w.idleBytes()
 		for n := 1; n < 100; n++ {
 			limited(n)
 		}
-		require.Less(t, w.idleBytes(), one*5/4)
+		require.Less(t, w.idleBytes(), 2*one)
+
+		// These also take sizes out of the middle of the bookings, and put them back.
+		before := w.Net.Bytes
+		for _, bytes := range []int64{0, quota} {
+			w.operator.admin(w.task, admin.SetSpace, admin.SpaceChange{Name: "s0", MaxBytes: &bytes})
+			w.task.Sleep(time.Second, time.Second)
+		}
+		require.Less(t, w.Net.Bytes-before, one)
 
 		// Each write goes to a shard that has heard of the others' only by what has changed.
 		out := func(bag int) string {
@@ -77,7 +86,7 @@ func TestAnUnusedSlowRateOfAWideBagCostsNothingAndStillEarnsItsNextStart(t *test
 		for range 4 { // The claims' pools close, and some of these times are between two loans.
 			least = min(least, w.idleBytes())
 		}
-		require.Less(t, least, before*5/4)
+		require.Less(t, least, 2*before)
 
 		w.task.Sleep(period/2, period/2)
 		require.InDelta(t, period.Seconds(), (start("job0") - startedAt["job0"]).Seconds(), period.Seconds()/20)

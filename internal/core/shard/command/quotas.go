@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -62,20 +63,29 @@ func (c *Booking) Changes() (changes Sizes, hasOnlyChanges bool) {
 	return c.Sizes[1:], true
 }
 
-// Change replaces some sizes, given in the same order. Each is first shown to changing, if that is set.
-func (s Sizes) Change(changes Sizes, changing func(old, size Size)) {
-	for i := 0; i < len(s) && len(changes) > 0; i++ {
-		if s[i].Space == changes[0].Space {
-			if changing != nil {
-				changing(s[i], changes[0])
-			}
-			s[i], changes = changes[0], changes[1:]
-		}
-	}
+// Find returns the place of a size among a Booking's, which are in the order of their spaces.
+func (s Sizes) Find(space uint64) (at int, found bool) {
+	inOrder := func(space uint64) uint64 { return space<<2 | space>>63 | space>>62&1<<1 } // NotesOn comes before UnderWayTo.
+	return slices.BinarySearchFunc(s, inOrder(space), func(size Size, wanted uint64) int { return cmp.Compare(inOrder(size.Space), wanted) })
 }
 
-// Rebooking is a Booking of the same spaces as the one before, whose answer had Ledger as its Token and Version as its Count.
-// Its Sizes may leave out the spaces that are as they were. The answer's Body is a Rebooked. If the answer is None,
+// With changes a Booking's sizes in place. A change adds or replaces a size, or takes it away if it IsPartial.
+func (s Sizes) With(changes Sizes) Sizes {
+	for _, size := range changes {
+		switch at, found := s.Find(size.Space); {
+		case found && size.IsPartial:
+			s = slices.Delete(s, at, at+1)
+		case found:
+			s[at] = size
+		case !size.IsPartial:
+			s = slices.Insert(s, at, size)
+		}
+	}
+	return s
+}
+
+// Rebooking changes the last booking, whose answer had Ledger as its Token and Version as its Count. Its Sizes
+// are for With, and may leave out the spaces that are as they were. The answer's Body is a Rebooked. If the answer is None,
 // a Booking must follow. It needs cluster version 7.
 type Rebooking struct {
 	Shard           uint32

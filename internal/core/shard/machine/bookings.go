@@ -12,8 +12,7 @@ import (
 func (m *Machine) book(c *command.Booking) {
 	booking := *c
 	if changes, hasOnlyChanges := c.Changes(); hasOnlyChanges {
-		booking.Sizes = m.Booking(c.Shard).Sizes
-		booking.Sizes.Change(changes, nil)
+		booking.Sizes = m.Booking(c.Shard).Sizes.With(changes)
 	} else {
 		booking.Sizes = slices.Clone(c.Sizes)
 	}

@@ -36,7 +36,7 @@ func (l *Leader) FollowIntents(view *topology.View) {
 		voting[kernel.KeyOf(command.Bag{Space: v.bag.Space, Signature: v.bag.Signature})] = true
 		return false
 	})
-	for _, record := range view.Bags() {
+	for _, record := range view.BagsForHomes() {
 		bag := command.Bag{Space: record.Space, Signature: record.Signature}
 		if record.Intent.IsOpen() && !voting[kernel.KeyOf(bag)] && l.IsHomeOf(bag) {
 			l.beginVote(&capVote{bag: record, pending: view.Shards}, bag)

@@ -28,6 +28,8 @@ type Leader struct {
 	unlogged map[uint64]bool
 	// partial are those whose policy in force is partial.
 	partial map[uint64]bool
+	// apart are those whose policy in force is not one of the catalog's. Any other says what the catalog does, but may name an earlier version.
+	apart map[uint64]bool
 }
 
 // Needs is what this feature asks of the rest of the leader.
@@ -42,7 +44,9 @@ type Needs struct {
 
 // New begins a term.
 func New(term *kernel.Term, needs Needs) Leader {
-	return Leader{Term: term, needs: needs, inForce: map[uint64]*policy.Policy{}, unlogged: map[uint64]bool{}, partial: map[uint64]bool{}}
+	return Leader{
+		Term: term, needs: needs, inForce: map[uint64]*policy.Policy{}, unlogged: map[uint64]bool{}, partial: map[uint64]bool{}, apart: map[uint64]bool{},
+	}
 }
 
 // Handlers serve the commands of this feature.
@@ -65,8 +69,13 @@ func (l *Leader) Follow() {
 	if view == l.view {
 		return
 	}
+	var spaces []uint64
+	if earlier := l.view; earlier != nil && view != nil && earlier.ClusterVersion >= wire.Version6 && earlier.ClusterID == view.ClusterID {
+		spaces = slices.AppendSeq(slices.Clone(view.PoliciesChangedSince(earlier)), maps.Keys(l.apart))
+	} else {
+		spaces = slices.AppendSeq(slices.Clone(view.SpacesWithPolicies()), maps.Keys(l.inForce))
+	}
 	l.view = view
-	spaces := slices.AppendSeq(slices.Clone(view.SpacesWithPolicies()), maps.Keys(l.inForce))
 	slices.Sort(spaces)
 	for _, space := range slices.Compact(spaces) {
 		l.follow(view.Policy(space))
@@ -90,6 +99,11 @@ func (l *Leader) follow(p *policy.Policy) {
 	default:
 		l.adopt(p)
 	}
+	if inForce := l.inForce[p.Space]; inForce == nil || inForce == p && !p.IsEmpty() {
+		delete(l.apart, p.Space)
+	} else {
+		l.apart[p.Space] = true
+	}
 }
 
 // Lacks reports whether a space may have settings that this leader does not know. An emptied space has those from its
@@ -108,6 +122,9 @@ func (l *Leader) serveSetPolicy(c *kernel.Call, asked *command.SetPolicy) {
 
 // bring logs a gateway's copy. That may be late, and this node's catalog may have no setting left for its space.
 func (l *Leader) bring(c *kernel.Call, p *policy.Policy) {
+	if l.inForce[p.Space] != nil && !l.apart[p.Space] {
+		l.inForce[p.Space] = l.view.Policy(p.Space) // It has the version by which to tell a late copy.
+	}
 	if l.Propose(c); !p.Replaces(l.of(p.Space)) {
 		return
 	}
@@ -137,7 +154,7 @@ func (l *Leader) of(space uint64) *policy.Policy {
 
 func (l *Leader) adopt(p *policy.Policy) {
 	before := l.of(p.Space)
-	l.inForce[p.Space] = p
+	l.inForce[p.Space], l.apart[p.Space] = p, true
 	delete(l.unlogged, p.Space)
 	if delete(l.partial, p.Space); p.IsPartial {
 		l.partial[p.Space] = true

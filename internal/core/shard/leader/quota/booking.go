@@ -87,7 +87,7 @@ func (l *Leader) Flush() {
 	}
 	var asked command.Command = booking
 	if !isWhole {
-		asked = &command.Rebooking{Shard: l.Shard, Term: l.term, Serial: l.serial, Sizes: booking.Sizes, Ledger: l.ledgerID, Version: l.ledgerVersion}
+		asked = l.rebookingOf(booking)
 	}
 	l.isDue, l.bookedAt, l.listsSpaces = false, l.Now(), !l.IsIdle()
 	l.booking = l.Links.Call(bookingShard, asked, func(answer *command.Answer) {

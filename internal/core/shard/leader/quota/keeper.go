@@ -75,7 +75,7 @@ func (l *Leader) serveRebooking(c *kernel.Call, asked *command.Rebooking) {
 	}
 	changes := &command.Booking{Shard: asked.Shard, Term: asked.Term, Serial: asked.Serial, Sizes: command.Sizes{{}}}
 	for _, size := range asked.Sizes {
-		if own := g.bySpace[size.Space].byShard[asked.Shard]; own.Bytes != size.Bytes || own.Ahead != size.Ahead {
+		if at, found := latest.Sizes.Find(size.Space); !found || latest.Sizes[at] != size {
 			changes.Sizes = append(changes.Sizes, size)
 		}
 	}
@@ -83,7 +83,7 @@ func (l *Leader) serveRebooking(c *kernel.Call, asked *command.Rebooking) {
 	rebooked := &command.Rebooked{Spaces: g.spacesToTell(asked.Sizes, asked.Version), AgeMillis: ageMillis(g.heardSince, l.Now())}
 	rebooked.Booked = command.Booked{Silent: g.silent, IsEarly: g.isEarly}
 	for _, space := range rebooked.Spaces {
-		for _, each := range [sizesPerSpace]uint64{space, command.NotesOn(space), command.UnderWayTo(space)} {
+		for _, each := range sizesOf(space) {
 			rebooked.Booked.Totals = append(rebooked.Booked.Totals, g.totalBeside(asked.Shard, each, l.Now()))
 		}
 	}

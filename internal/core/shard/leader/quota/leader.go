@@ -75,12 +75,12 @@ func (l *Leader) Follow(space uint64, quota policy.Quota) {
 			a.countSent(shard)
 		}
 		at, _ := slices.BinarySearchFunc(l.all, space, func(other *Allowance, space uint64) int { return cmp.Compare(other.space, space) })
-		l.bySpace[space], l.all, l.hasOtherSpaces = a, slices.Insert(l.all, at, a), true
+		l.bySpace[space], l.all = a, slices.Insert(l.all, at, a)
 		a.wake()
 	case a != nil:
 		delete(l.bySpace, space)
 		isEnded := func(other *Allowance) bool { return other == a }
-		l.all, l.awake, l.hasOtherSpaces = slices.DeleteFunc(l.all, isEnded), slices.DeleteFunc(l.awake, isEnded), true
+		l.all, l.awake, l.ended = slices.DeleteFunc(l.all, isEnded), slices.DeleteFunc(l.awake, isEnded), append(l.ended, space)
 		a.stopHandovers()
 		a.endAsks()
 	}

@@ -56,19 +56,24 @@ func (g *ledger) enter(booking *command.Booking, heardAt time.Duration) {
 	shard, heard := booking.Shard, &g.byShard[booking.Shard]
 	g.setSilent(shard, heardAt == 0)
 	heard.Shard, heard.Term, heard.Serial, heard.heardAt = shard, booking.Term, booking.Serial, heardAt
-	replace := func(old, size command.Size) {
-		if old != size { // Most spaces are as they were.
-			g.add(shard, old, -1)
-			g.add(shard, size, 1)
-		}
-	}
 	if changes, hasOnlyChanges := booking.Changes(); hasOnlyChanges {
-		heard.Sizes.Change(changes, replace)
+		for _, size := range changes {
+			if at, found := heard.Sizes.Find(size.Space); found {
+				g.add(shard, heard.Sizes[at], -1)
+			}
+			if !size.IsPartial {
+				g.add(shard, size, 1)
+			}
+		}
+		heard.Sizes = heard.Sizes.With(changes)
 		return
 	}
 	added, removed := booking.Sizes, heard.Sizes
 	for ; len(added) > 0 && len(removed) > 0; added, removed = added[1:], removed[1:] {
-		replace(removed[0], added[0])
+		if removed[0] != added[0] { // Most spaces are as they were.
+			g.add(shard, removed[0], -1)
+			g.add(shard, added[0], 1)
+		}
 	}
 	for _, size := range removed {
 		g.add(shard, size, -1)

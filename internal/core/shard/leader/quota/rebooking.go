@@ -15,8 +15,8 @@ import (
 type rebooker struct {
 	// ledgerID and ledgerVersion are from the last answer. The ID is 0 if the next booking must list all.
 	ledgerID, ledgerVersion uint64
-	// hasOtherSpaces is set if a quota has begun or ended since the last booking was made.
-	hasOtherSpaces bool
+	// ended has the spaces whose quotas have ended since the last booking was made.
+	ended []uint64
 	// allHeldAt stands for the heldAt of the allowances that the answers have left out.
 	allHeldAt time.Duration
 
@@ -79,12 +79,32 @@ func (l *Leader) sweep() {
 func (l *Leader) toRenew() (allowances []*Allowance, isWhole bool) {
 	l.sweep()
 	allowances, l.awake = l.awake, nil
-	if isWhole = l.ledgerID == 0 || l.hasOtherSpaces || l.Links.View().ClusterVersion < wire.Version7; isWhole {
-		l.hasOtherSpaces = false
+	if l.ledgerID == 0 || l.Links.View().ClusterVersion < wire.Version7 {
+		l.ended = nil
 		return l.all, true
 	}
 	slices.SortFunc(allowances, func(a, b *Allowance) int { return cmp.Compare(a.space, b.space) })
 	return allowances, false
+}
+
+// rebookingOf adds the quotas that have ended to the sizes of a booking's renewals.
+func (l *Leader) rebookingOf(booking *command.Booking) *command.Rebooking {
+	asked := &command.Rebooking{Shard: l.Shard, Term: l.term, Serial: l.serial, Sizes: booking.Sizes, Ledger: l.ledgerID, Version: l.ledgerVersion}
+	slices.Sort(l.ended)
+	for _, space := range slices.Compact(l.ended) {
+		if l.bySpace[space] != nil { // It has a quota again.
+			continue
+		}
+		for _, each := range sizesOf(space) {
+			asked.Sizes = append(asked.Sizes, command.Size{Space: each, IsPartial: true})
+		}
+	}
+	l.ended = nil
+	return asked
+}
+
+func sizesOf(space uint64) [sizesPerSpace]uint64 {
+	return [...]uint64{space, command.NotesOn(space), command.UnderWayTo(space)}
 }
 
 // noteListed lets an allowance sleep if its next renewal would say the same.

@@ -28,7 +28,7 @@ func (l *Leader) followChoices() {
 	}
 	followed := l.widths.chosen
 	l.widths.view, l.widths.chosen = view, map[store.BagKey]string{}
-	for _, record := range view.Bags() {
+	for _, record := range view.BagsForHomes() {
 		bag := command.Bag{Space: record.Space, Signature: record.Signature}
 		record.Width = view.ChosenWidth(record.Space, record.Signature)
 		if record.Width == "" || !l.IsHomeOf(bag) {
