@@ -15,6 +15,7 @@ import (
 // An HTTP caller repeats a named request on one node after another, and gives each a short time.
 func TestShortTriesOfANamedRequestEndSoonAfterOneLongTryWould(t *testing.T) {
 	const roundTrip, oneTry = 400 * time.Millisecond, 1500 * time.Millisecond
+	set := wire.Update{Kind: wire.Set, Pattern: encode("job", -1), Operand: encode("job", -1), Initial: encode("job", -1)}
 	for _, c := range []struct {
 		name    string
 		jobs    int
@@ -26,6 +27,7 @@ func TestShortTriesOfANamedRequestEndSoonAfterOneLongTryWould(t *testing.T) {
 		{"move to a priority", 1, wire.Request{Op: wire.OpMove, ToPriority: new(uint8(1))}},
 		{"move to a space", 0, wire.Request{Op: wire.OpMove, Max: limits.BatchTuples}},
 		{"move to a space", 1, wire.Request{Op: wire.OpMove, Max: limits.BatchTuples}},
+		{"update of a wide bag", 1, wire.Request{Op: wire.OpUpdate, Updates: []wire.Update{set}}},
 	} {
 		onSeveralSeeds(t, fmt.Sprint(c.name, " of ", c.jobs), func(t *testing.T, seed uint64) {
 			playAtADistanceWith(t, seed, 64, 256<<20, func(w *wideScript) {
@@ -40,6 +42,13 @@ func TestShortTriesOfANamedRequestEndSoonAfterOneLongTryWould(t *testing.T) {
 				}
 				tried := patient
 				patient.Space, tried.Space = w.keyedSpace(c.jobs), w.keyedSpace(c.jobs)
+				if c.request.Op == wire.OpUpdate { // It must find out that no part has a match.
+					u := &timedUser{wideScript: w}
+					for _, r := range []*wire.Request{&patient, &tried} {
+						u.store(wideBag, 64)
+						r.Space, r.Pattern = u.space.ID, nil
+					}
+				}
 				w.slowDown(roundTrip)
 
 				began := w.Now()

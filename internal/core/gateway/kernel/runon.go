@@ -16,6 +16,9 @@ import (
 // shipOnFor more, since giving that up would undo the work for all the tries that wait for it.
 const RunOnFor, shipOnFor = 5 * time.Second, 25 * time.Second
 
+// runOnPoll is how often it looks whether one of its shards is silent, which takes a second to show.
+const runOnPoll = 100 * time.Millisecond
+
 // Runner is an operation that wants to know when it begins to run on.
 type Runner interface{ OnRunOn() }
 
@@ -33,8 +36,13 @@ func (r *Request) hasTimeLeft(latest time.Duration) bool {
 // mayRunOn reports whether the request is on its way to an outcome that is recorded under its name.
 func (r *Request) mayRunOn() bool {
 	_, isRead := r.operation.(reader)
-	return r.Name != "" && r.IsProbe() && !isRead && !r.Cancel &&
+	return r.Name != "" && r.needsNoMatch() && !isRead && !r.Cancel &&
 		!r.waitsFor(r.Gateway.Links.IsStuck) && !slices.ContainsFunc(r.calls, r.Gateway.Links.AwaitsSilentShard)
+}
+
+// needsNoMatch reports whether the request ends by itself if there is none.
+func (r *Request) needsNoMatch() bool {
+	return r.IsProbe() || r.Op == wire.OpUpdate && len(r.Updates) == 1 && len(r.Updates[0].Initial) > 0
 }
 
 // cancelWhenHeldUp cancels a request once it may no longer run on, or at the latest at that time.
@@ -50,7 +58,7 @@ func (c *Client) cancelWhenHeldUp(slot uint32, seq uint64, latest time.Duration)
 		if o, ok := r.operation.(Runner); ok && isNews {
 			o.OnRunOn()
 		}
-		c.gateway.Later(0, func() { c.cancelWhenHeldUp(slot, seq, latest) })
+		c.gateway.Later(runOnPoll, func() { c.cancelWhenHeldUp(slot, seq, latest) })
 	default:
 		r.repeat(&wire.Request{Cancel: true})
 	}

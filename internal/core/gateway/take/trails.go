@@ -16,7 +16,7 @@ import (
 // answer of that shard (models/take_named.pml). The repeat's one read shows that the space has not been emptied since.
 
 const (
-	// A gateway keeps up to mostTrails for trailTime, and sends up to trailsAtOnce in a tick.
+	// A gateway keeps the latest mostTrails for trailTime, and sends up to trailsAtOnce in a tick.
 	mostTrails, trailsAtOnce = 4096, 256
 	trailTime                = 30 * time.Second
 	// A cluster with more gateways than this would spend more on trails than they save.
@@ -33,6 +33,8 @@ type trail struct {
 	Shard   uint32 `json:"h,omitempty"`
 	// HasArrived says that a move has ended without a match, and that the batches which had left by then have arrived.
 	HasArrived bool `json:"e,omitempty"`
+	// until is when this gateway stops following it.
+	until time.Duration
 }
 
 type trailKey struct {
@@ -41,14 +43,17 @@ type trailKey struct {
 }
 
 type trails struct {
-	known  map[trailKey]*trail
+	known map[trailKey]*trail
+	// order has the keys of those, the oldest first.
+	order  []trailKey
 	unsent []trail
 }
 
 // trailOf returns the zero trail if there is none. Before version 7, a leader repeats some outcomes without a read barrier.
 func (g *Room) trailOf(r *kernel.Request) trail {
 	id := r.NamedIdentity()
-	if known := g.trails.known[trailKey{id.Space, id.Digest, id.Name}]; known != nil && g.ClusterVersion() >= wire.Version7 {
+	known := g.trails.known[trailKey{id.Space, id.Digest, id.Name}]
+	if known != nil && g.Env.Now() < known.until && g.ClusterVersion() >= wire.Version7 {
 		return *known
 	}
 	return trail{}
@@ -71,12 +76,16 @@ func (g *Room) leaveTrail(r *kernel.Request, t trail) {
 
 // learnTrail reports whether a trail is news.
 func (g *Room) learnTrail(t trail) bool {
-	key := trailKey{t.Space, t.Digest, string(t.Name)}
-	switch known := g.trails.known[key]; {
-	case known == nil && len(g.trails.known) < mostTrails:
-		g.trails.known[key] = &t
-		g.Later(trailTime, func() { delete(g.trails.known, key) })
-	case known == nil, known.HasArrived, !t.HasArrived && t.Attempt <= known.Attempt:
+	s, key, now := &g.trails, trailKey{t.Space, t.Digest, string(t.Name)}, g.Env.Now()
+	for len(s.order) >= mostTrails || len(s.order) > 0 && s.known[s.order[0]].until <= now {
+		delete(s.known, s.order[0])
+		s.order = s.order[1:]
+	}
+	t.until = now + trailTime
+	switch known := s.known[key]; {
+	case known == nil:
+		s.known[key], s.order = &t, append(s.order, key)
+	case now < known.until && (known.HasArrived || !t.HasArrived && t.Attempt <= known.Attempt):
 		return false
 	default:
 		*known = t
