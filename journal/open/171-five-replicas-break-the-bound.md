@@ -204,3 +204,14 @@ Charging a request for its whole fan-out [made the stalls longer](../requests/ad
 ## The oldest request first
 
 [That lost too](../requests/oldest-first.md), and its file has the latest runs and what is left.
+
+## The requests' part, in 0.7
+
+Moves without a cursor are [shorter, and their retries need one read](../requests/trails.md). Long reads [outlive their tries](../requests/reads-that-outlive-a-try.md), and the budgets are [asserted under faults](../requests/budgets-of-round-trips.md#under-faults).
+
+One run traced the rounds of each request that took over 2.5 s. It had seven nodes with five replicas on five cores of a full machine, `--jobs 300 --max-stall 60s`, and 100 s of `moved-folder`, `replace`, `two-disks` and `greedy-clients`. Its audit passed, and **its longest stall was 8.3 s.** A single round, such as a count of one shard, took up to 5.7 s just after `moved-folder`.
+
+| Request | What the traces show | What was done |
+|---|---|---|
+| A late scan | Each of the 24 slow pages had two rounds: one shard's page, and then a glance at up to 63 others. It waited for those even though it had its tuples and its 0.5 s were long over, and took up to 6.1 s. | A page stops waiting for them after 3 s, or over HTTP after three quarters of its time-out (`kernel/lookahead.go`). So does `held`. The test is `gateway.TestAPageDoesNotWaitLongForShardsThatItCanLeaveToTheNext`. Where a round takes over 1.5 s, a scan so needs more pages. |
+| The `circling` waits | They were late again after `moved-folder`, for 8.1 s. A wait needs two rounds for its probe, and mostly a third for its counts. In the record of seed 1983014240, the late ones were HTTP's: a count took up to 1.2 s on average in those seconds, so three rounds would not fit a try of 2 s. The record has no single tries. The libraries' waits for the same jobs had ended up to 12 s before. | Nothing. A probe's rounds cannot soundly outlive a try. **Left to try:** send the counts together with round two, and shorten the rounds after `moved-folder`, when replicas that have lost entries are being filled again. |

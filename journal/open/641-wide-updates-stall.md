@@ -56,3 +56,20 @@ Those fixes do little for this bug, since the probes of wide bags do not keep th
 That run also broke `no-failed-request` twice: an `out` got `outcome_unknown` while its space was being dropped. That was not looked into.
 
 The case has not been run since the fixes of 1610 to 1612.
+
+## In 0.7
+
+**The case still fails.** These are all its runs, on four cores of a full machine. None had a wrong answer.
+
+| Build | Stalls over 5 s | The longest, s |
+|---|--:|--:|
+| d5179633, with a compiler on its cores for the first outage | 894 | 25.4 |
+| 0af5df2a, which has [the trails](../requests/trails.md), beside a simulation | Not counted | At least 5.1 |
+| About that, with tracing; and with a profile too | 75; 137 | 10.2; 11.0 |
+| 7af6bf8c | 15 | 8.7 |
+
+The traces show no step that is wasted. For ten seconds and more after an outage, a hop takes 0.5 to 2 s, and a plain `out` up to 4.9 s. A named `inp` whose reservation of 0.5 s runs out during those hops misses, and begins again. Half of the last run's stalls were finishes with an update of the wide bag.
+
+The profile has no peak. Of four million calls, 2.35 million were watches and 0.3 million their confirmations, so most probes find a match and are repeated. Finding a pattern's group took 7% of the nodes' time, the ticks of stock tables 5% and those of pools 3%. The record also showed [3662](../bugs/3662-short-tries-of-a-wide-update-never-end.md), which is fixed.
+
+Further things to try: let a reservation last by the measure of the hops, and have a take's repeated probe ask only the shard of the reserved match.

@@ -46,3 +46,13 @@ A `wait` also used to make a second probe whenever a stage had begun since the r
 - Shards whose matches have several priorities, or fill more than their allowance, still get a page each. So do all shards of a scan at cluster version 5.
 - The budgets hold in a calm cluster. With all cases running at once, each waited for the shards' barriers and logs, and took up to twice as many trips.
 - With the simulation's usual 16 MiB, a watch on 256 shards took over 120 trips, probably since its pulls did not fit their share. The test gives its nodes 256 MiB.
+
+## Under faults
+
+`sim.TestEveryOperationKeepsToItsBudgetOnceAFaultIsOver` runs the same table on 64 shards with trips of 0.4 s. Four operations at a time meet a node's kill or power cut, at a random moment of their first six trips. An `out` to all shards shows when those serve again. From then on, each answer must come within twice the calm budget, with two more trips for the streams to new leaders.
+
+- **It found [3661](../bugs/3661-streaming-watch-misses-a-new-leader.md).**
+- **The calm budget itself did not hold for every seed,** which was my first bound. With the same spare trips, an `out` under a quota passed it in one run of ten, with 11 trips against 6. That was not traced.
+- **A move between spaces gets three times its budget,** and took up to 29 trips. A batch with a target that is down is withdrawn from all its targets, and announced again only once each has stored that.
+- The bound is for each answer. A first version timed whole operations, which failed for listings and steps: those end a page before a silent shard, and so need more requests.
+- A move without a cursor now takes 10 to 14 trips, and 7 to 9 if it finds nothing: see [the trails](trails.md).

@@ -244,6 +244,7 @@ type Request struct {
 	Offers bool `msg:"offers,omitempty"`
 	// PatienceMillis makes the node time such a take out once it has waited that long. Unlike a Cancel, that
 	// waits for a directed pattern's shard to say that no match is free. Nodes before release 0.3 ignore it.
+	// A page of a scan or of claims then stops waiting for further shards.
 	PatienceMillis uint32 `msg:"patience_ms,omitempty"`
 	// Cancel is set on a repeat of a request that the caller has given up. The reply
 	// is the request's result if that won the race, and the code "timeout" if the

@@ -96,6 +96,9 @@ func (o operation) serve(x *exchange) error {
 	if request.Offers && timeout > 0 && timeout < firstLookWait {
 		request.PatienceMillis, timeout = uint32(timeout.Milliseconds()), firstLookWait
 	}
+	if o.op == wire.OpScan || o.op == wire.OpHeld { // A short page gets its caller further than a time-out.
+		request.PatienceMillis = uint32(min(timeout, limits.HTTPTimeout).Milliseconds() * 3 / 4)
+	}
 	ctx := x.r.Context()
 	if waitsForMatch(o.op) {
 		x.leaveRoom()

@@ -80,7 +80,7 @@ func (o *heldList) add(a *command.Answer, isWhole bool) {
 		case sample.Count == 0 && len(o.jobs) == 0:
 			o.walk.SkipEmpty(&command.Held{Query: o.Query()}, func() { o.goOn(nil) })
 		default:
-			if isWhole && sample.Count > 0 && (o.Gateway.Env.Now() < o.endBy || o.ahead.IsUnused()) {
+			if isWhole && sample.Count > 0 && (o.Gateway.Env.Now() < o.endBy || o.ahead.IsUnused() && !o.IsPageOverdue()) {
 				o.ahead.Ask(&o.Request, o.walk.Ahead(), sample, o.roomLeft(), &command.Held{Query: o.Query(), Max: uint32(min(sample.Allowance().Count, limits.BatchHeld))})
 			}
 			o.goOn(nil)

@@ -14,6 +14,18 @@ import (
 // stuckPollEvery is how often a page that waits for such an answer looks whether the shard is down.
 const stuckPollEvery = 100 * time.Millisecond
 
+// longestLookahead is how long a page may have taken, and still wait for shards that it can leave to the next.
+const longestLookahead = 3 * time.Second
+
+// IsPageOverdue reports whether a listing should reply with what it has. Its caller may have less patience than that.
+func (r *Request) IsPageOverdue() bool {
+	longest := longestLookahead * r.Gateway.Cluster.View().TimeoutScale()
+	if r.PatienceMillis > 0 {
+		longest = min(longest, time.Duration(r.PatienceMillis)*time.Millisecond)
+	}
+	return r.Gateway.Env.Now()-r.began >= longest
+}
+
 // Lookahead is the calls that one request has made ahead. Its zero value has none.
 type Lookahead struct {
 	early map[uint32]*earlyCall
@@ -62,7 +74,8 @@ func (l *Lookahead) IsUnused() bool { return l.early == nil }
 // Has reports whether a shard has been asked, and its answer has not been taken.
 func (l *Lookahead) Has(shard uint32) bool { return l.early[shard] != nil }
 
-// Take calls handler with such a shard's answer, perhaps at once. If the shard is down, it calls ifStuck instead, unless that is nil.
+// Take calls handler with such a shard's answer, perhaps at once.
+// If the shard is down or the page overdue, it calls ifStuck instead, unless that is nil.
 func (l *Lookahead) Take(r *Request, shard uint32, handler link.Handler, ifStuck func()) {
 	early := l.early[shard]
 	if delete(l.early, shard); early.answer != nil {
@@ -74,7 +87,7 @@ func (l *Lookahead) Take(r *Request, shard uint32, handler link.Handler, ifStuck
 	look = func() {
 		switch {
 		case early.answer != nil || ifStuck == nil:
-		case r.Gateway.Links.IsStuck(shard):
+		case r.Gateway.Links.IsStuck(shard) || r.IsPageOverdue():
 			early.handler = nil
 			ifStuck()
 		default:

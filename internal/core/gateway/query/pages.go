@@ -129,7 +129,8 @@ func (o *scan) leaveShard(last *command.Answer, wasWhole bool) {
 			return
 		}
 		isInTime := o.Gateway.Env.Now() < o.endBy
-		if room := o.roomLeft(); wasWhole && room.Count > 0 && (isInTime || o.glances.IsUnused()) && o.Gateway.ClusterVersion() >= wire.Version6 {
+		mayGlance := isInTime || o.glances.IsUnused() && !o.IsPageOverdue()
+		if room := o.roomLeft(); wasWhole && room.Count > 0 && mayGlance && o.Gateway.ClusterVersion() >= wire.Version6 {
 			each := sample.Allowance()
 			o.glances.Ask(&o.Request, o.walk.Ahead(), sample, room, &command.Glance{Query: o.Query(), Max: uint32(each.Count), MaxBytes: uint32(each.Bytes)})
 		}
