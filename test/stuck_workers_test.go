@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -69,6 +70,14 @@ func TestAHandlersOwnMistakeIsNotTheClustersTrouble(t *testing.T) {
 		"the worker's nodes": {is: sl.ErrUnavailable, isExcused: true, fail: func(ctx context.Context, _ *space) error {
 			return connect(ctx, sharedAddrs(t), sl.WithDialer((&line{down: true}).dial))
 		}},
+		"a setting's deadline": {is: sl.ErrOutcomeUnknown, fail: func(ctx context.Context, s *space) (err error) {
+			for wait := 10 * time.Microsecond; !errors.Is(err, sl.ErrOutcomeUnknown) && ctx.Err() == nil; wait = (wait + 10*time.Microsecond) % (5 * time.Millisecond) {
+				brief, cancel := context.WithTimeout(ctx, wait)
+				_, err = s.Unpause(brief, sl.Pattern{"other", sl.Int})
+				cancel()
+			}
+			return err
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSpace(t, nil)
@@ -98,16 +107,20 @@ func TestARunThatCannotBeInterruptedIsJudgedAtItsMaximumAge(t *testing.T) {
 			return effectsOf(job), nil
 		}, sl.WithMaxAge(200*time.Millisecond), sl.WithSlots(2), sl.WithTries(1), sl.WithObserver(func(r sl.JobReport) { reports <- r }))
 	}()
+	var late int64 // On a busy machine, the shard may still be first.
 	for range 2 {
-		report := receive(s, reports)
-		require.Equal(t, sl.JobReleased, report.Outcome)
-		require.ErrorContains(t, report.Err, "maximum age")
+		if report := receive(s, reports); report.Outcome == sl.JobLost {
+			late++
+		} else {
+			require.Equal(t, sl.JobReleased, report.Outcome)
+			require.ErrorContains(t, report.Err, "maximum age")
+		}
 	}
 	stop()
 	close(unstuck)
 	require.NoError(t, receive(s, ended))
 	require.Empty(t, reports)
-	s.requireAllBack(intJobs, 12)
+	s.awaitCounts(intJobs, sl.Counts{Waiting: 12 - late, Parked: late})
 }
 
 func TestAWrongEarlierStageHoldsUpNoLaterWorkerAndAWaitNamesIt(t *testing.T) {

@@ -175,7 +175,7 @@ func (s *Session) collect(c *call, reply *wire.Reply) error {
 	} else {
 		s.mu.Unlock()
 	}
-	if err != nil && errcode.IsTrouble(err) {
+	if err != nil && s.IsShownTroubleBy(err) {
 		s.MeetTrouble(err)
 	}
 	return err
@@ -357,7 +357,7 @@ func (s *Session) giveUp(c *call, cause error) {
 	}
 	switch {
 	case op == wire.OpAdmin, op == wire.OpSetBag:
-		s.end(c, outcomeUnknown(cause))
+		s.end(c, doubtfulError{error: outcomeUnknown(cause)})
 	case !op.Writes():
 		s.end(c, TimedOut(cause))
 	}
