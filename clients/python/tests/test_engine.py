@@ -315,6 +315,20 @@ def test_a_node_whose_replies_are_slow_gets_few_pings_until_it_is_prompt_again(s
     assert script.until_pinged() < 0.25
 
 
+@pytest.mark.parametrize(("pong_after", "least", "most"), [(0.001, 0, 0.3), (0.04, 2, 3.5)])
+def test_slow_replies_put_off_pings_only_beside_slow_pongs(script, pong_after, least, most):
+    script.submit(operations.out("default", ("row", 1), None))
+    request = script.sent_one()
+    for _ in range(3):
+        script.until_pinged()
+        script.run_for(pong_after)
+        script.pong()
+    script.sent(pings=True)
+    script.reply(request)
+    script.take()
+    assert least < script.until_pinged() < most
+
+
 def test_an_answered_request_brings_no_pings_for_one_that_has_long_waited(script):
     script.take()
     for _ in range(5):

@@ -32,9 +32,18 @@ func timeToLeave(t *testing.T, all *nodes, s *Session, n *node) time.Duration {
 
 func TestANodeWhoseRepliesAreSlowGetsFewPingsAndIsStillLeftInTime(t *testing.T) {
 	script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
+		n.change(func() { n.pongDelay = 40 * time.Millisecond })
 		answerAfter(t, s, n, 2*time.Second, 20)
 		require.LessOrEqual(t, n.pingCount(), 3)
 		require.Less(t, timeToLeave(t, all, s, n), 4*time.Second)
+	})
+}
+
+func TestSlowRepliesBesidePromptPongsDoNotPutOffLeaving(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
+		n.change(func() { n.pongDelay = time.Millisecond })
+		answerAfter(t, s, n, 2*time.Second, 3)
+		require.Less(t, timeToLeave(t, all, s, n), 700*time.Millisecond)
 	})
 }
 

@@ -82,6 +82,7 @@ func (s *Session) receive(reply *wire.Reply) {
 		case reply.Code == "" && s.conn.pongDue: // With a code it is the node's reason for hanging up, and unasked it is a keep-alive.
 			s.conn.pongDue = false
 			s.slack.observe(s.conn.pingedAt, now())
+			s.conn.notePong(now())
 			s.noteAlive()
 			s.hearOfRoom(reply)
 		}

@@ -17,6 +17,8 @@ const (
 	blockedPingEvery = 3500 * time.Millisecond
 	// While nodes are slow, the wait is shortened, but not below slowPingEvery.
 	slowPingEvery = time.Second
+	// While replies are slow, the first ping waits for up to so many times what a pong takes.
+	pongsPerWait = 250
 	// postponeStep is the least by which a request puts the timer off.
 	postponeStep = 20 * time.Millisecond
 	// Pings that are seconds apart are sent on a beat of the calendar clock. Waking is most
@@ -76,7 +78,12 @@ type watchdog struct {
 	isHeld bool
 	// replyTime is how long replies have lately taken, as of the one at repliedAt.
 	replyTime, repliedAt time.Duration
+	// pongTime is how long pongs have lately taken, or zero before the first.
+	pongTime time.Duration
 }
+
+// notePong lets pongTime rise at once and fall by quarters, since even a full node answers some pings at once.
+func (w *watchdog) notePong(at time.Duration) { w.pongTime = max(at-w.pingedAt, w.pongTime*3/4) }
 
 // noteReply takes the time of a request that waited for no match. It lets replyTime rise at once and fall by halves.
 func (w *watchdog) noteReply(sentAt time.Duration) {
@@ -90,12 +97,18 @@ func (w *watchdog) usualReply(at time.Duration) time.Duration {
 	return w.replyTime
 }
 
-// firstPingAfter is longer while replies are slow. A node that is behind would otherwise get more pings than requests.
+// firstPingAfter is longer while both replies and pongs are slow. A node that is behind would otherwise get more pings than
+// requests. Prompt pongs show that it has time for pings, and that the replies wait for something else, such as an election.
 func (w *watchdog) firstPingAfter(at time.Duration) time.Duration {
-	if usual := w.usualReply(at); usual > pingAfter {
-		return min(2*usual, blockedPingEvery)
+	usual := w.usualReply(at)
+	if usual <= pingAfter {
+		return pingAfter
 	}
-	return pingAfter
+	wait := min(2*usual, blockedPingEvery)
+	if w.pongTime > 0 {
+		wait = min(wait, max(pongsPerWait*w.pongTime, pingAfter))
+	}
+	return wait
 }
 
 func (w *watchdog) isDistant() bool { return w.roundTrip > pingAfter }

@@ -12,6 +12,8 @@ _FIRST_PING_AFTER = 0.2
 _BUSY_PING_EVERY = 3.5
 # While nodes are slow, the wait is shortened, but not below this.
 _SLOW_PING_EVERY = 1.0
+# While replies are slow, the first ping waits for up to so many times what a pong takes.
+_PONGS_PER_WAIT = 250
 _IDLE_PING_EVERY = 30.0
 _LEAST_TIMEOUT = 0.4
 # Slow pongs raise the time-out to this, which leaves time for an answer from the next node
@@ -86,6 +88,8 @@ class Watchdog:
         self._quiet_since = clock.now
         # How long replies have lately taken, and when the last of those came.
         self._reply_seconds, self._replied_at = 0.0, clock.now
+        # How long pongs have lately taken.
+        self._pong_seconds: float | None = None
         self._unanswered_bytes = 0
         self._pinging = self._is_held = False
         self._pinged_at: float | None = None
@@ -103,6 +107,10 @@ class Watchdog:
         self._ping_every = _FIRST_PING_AFTER
         if (usual := self._usual_reply()) > _FIRST_PING_AFTER:
             self._ping_every = min(2 * usual, _BUSY_PING_EVERY)
+            # Prompt pongs show that the node has time for pings, and the replies wait elsewhere.
+            if self._pong_seconds is not None:
+                affordable = max(_PONGS_PER_WAIT * self._pong_seconds, _FIRST_PING_AFTER)
+                self._ping_every = min(self._ping_every, affordable)
 
     def replied(self, took: float) -> None:
         """Note a reply that waited for no match. While those are slow, pings only add work."""
@@ -124,6 +132,7 @@ class Watchdog:
             self._pong_timeout.note_transfer(now - (self._pinged_at or now))
         elif self._pinged_at is not None:
             self._pong_timeout.note_pong(now - self._pinged_at)
+            self._pong_seconds = max(now - self._pinged_at, 0.75 * (self._pong_seconds or 0))
         self._pinging, self._pinged_at, self._leave_at = False, None, None
 
     def drained(self, bytes_left: int) -> None:
