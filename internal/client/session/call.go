@@ -33,8 +33,8 @@ type call struct {
 	serial uint64
 	// sentOn is the first connection that carried it.
 	sentOn *connection
-	// sentAt is when it was last sent.
-	sentAt time.Duration
+	// firstSentAt and sentAt are when it was first and last sent.
+	firstSentAt, sentAt time.Duration
 	// orphan is set when nobody waits for the reply.
 	orphan bool
 	// delivers is set on a call of Take, and undelivered once that has won tuples which it may have to undo.
@@ -286,7 +286,7 @@ func (s *Session) send(c *call) {
 	}
 	at := now()
 	if !c.sent {
-		c.sent, c.sentOn = true, s.conn
+		c.sent, c.sentOn, c.firstSentAt = true, s.conn, at
 		s.bound = s.bound || c.request.Op.Writes() || c.request.Op == wire.OpAdmin
 		c.request.Stamp = s.stamps.next(at)
 		s.wide.prepare(&c.request, at)

@@ -44,6 +44,8 @@ type connection struct {
 	isLeftOpen bool
 	// adoptedAt is when the session began to use the connection.
 	adoptedAt time.Duration
+	// quickestReply is the least time that a request has taken, or 0 before the first.
+	quickestReply time.Duration
 	// heardAt is when the node last sent anything.
 	heardAt atomic.Int64
 	lists   claimLists

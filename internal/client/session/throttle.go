@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"maps"
@@ -17,6 +18,7 @@ import (
 // The limit falls with each reply that has mostly waited for room, and rises with the others. But replies come too late to stop the
 // first burst of an overload, and parked takes get none. So a limit begins as soon as many takes are open. While takes wait for it,
 // the session pings, and doubles it with each pong which says that none is held back. A crowd is thus parked within a few round trips.
+// A distant node needs more takes under way for the same rate, and its pongs come later, so the first limit grows with the round trip.
 //
 // Takes often lead to outs on another node. If that is the slower one, the overload would only move there. So while the session's outs
 // are held back, a take that ends lets the next one go only once an out has ended too.
@@ -25,6 +27,8 @@ const (
 	leastTakes, firstTakes = 2, 16
 	// From manyOpen requests on, equal takes get a limit before any has been held back.
 	manyOpen = 2 * firstTakes
+	// A first limit is for a node that is at most nearTrip away.
+	nearTrip = time.Millisecond
 	// roomSlot marks the pings that ask for room.
 	roomSlot = 3
 	// takesStep is how far each reply moves the limit, so one round of replies moves it by a quarter.
@@ -186,6 +190,9 @@ func (s *Session) hearOfRoom(pong *wire.Reply) {
 
 // adjustThrottle takes in the final reply to c.
 func (s *Session) adjustThrottle(c *call, reply *wire.Reply) {
+	if took := max(s.conn.answeredAt-c.firstSentAt, 1); took < s.conn.quickestReply || s.conn.quickestReply == 0 {
+		s.conn.quickestReply = took
+	}
 	if len(s.throttles) > 0 {
 		defer s.askAgainIfDue()
 	}
@@ -264,9 +271,17 @@ func (s *Session) addThrottle(kind takeKind, limit int, heldAt time.Duration) *t
 		maps.DeleteFunc(s.throttles, func(_ takeKind, t *throttle) bool { return t.underWay == 0 })
 	}
 	if s.throttles[kind] == nil && len(s.throttles) < mostThrottles {
-		s.throttles[kind] = &throttle{kind: kind, limit: float64(limit), heldAt: heldAt, neededAt: now()}
+		s.throttles[kind] = &throttle{kind: kind, limit: float64(limit * s.distance()), heldAt: heldAt, neededAt: now()}
 	}
 	return s.throttles[kind]
+}
+
+// distance is the round trip in units of nearTrip. It takes the quickest, since an overload makes replies slow too.
+func (s *Session) distance() int {
+	if s.conn == nil {
+		return 1
+	}
+	return max(int(min(s.conn.roundTrip, cmp.Or(s.conn.quickestReply, s.conn.roundTrip))/nearTrip), 1)
 }
 
 func (s *Session) dropThrottle(t *throttle) {

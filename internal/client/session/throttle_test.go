@@ -154,6 +154,28 @@ func TestTheFirstBurstWaitsInTheSessionUntilTheNodeShowsRoom(t *testing.T) {
 	})
 }
 
+func TestTheFirstBurstToADistantNodeLeavesAtOnce(t *testing.T) {
+	const burst = 2000
+	// A slow greeting alone is no distance.
+	for reply, leaveAtOnce := range map[time.Duration]bool{100 * time.Millisecond: true, time.Millisecond: false} {
+		inBubble(t, func(t *testing.T, all *nodes) {
+			all.pongDelay = 100 * time.Millisecond
+			s := distantNode(t, all, all.pongDelay)
+			defer func() { _ = s.Close() }()
+			n := <-all.accepted
+			done := begin(t.Context(), s, out)
+			request := n.expect(wire.OpOut)
+			time.Sleep(reply)
+			n.reply(request, wire.Reply{})
+			require.NoError(t, (<-done).err)
+			for range burst {
+				begin(t.Context(), s, take)
+			}
+			require.Equal(t, leaveAtOnce, len(n.arrived()) == burst)
+		})
+	}
+}
+
 func TestACrowdIsParkedWhileOtherRepliesKeepTheWatchdogQuiet(t *testing.T) {
 	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
 		const crowd = 500
