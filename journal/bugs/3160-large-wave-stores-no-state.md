@@ -6,8 +6,8 @@
 
 **Cause.** Every connection had states under way, and gateways served their clients in turn, piece by piece. So all states grew together. A worker also kept its jobs for as long as their states moved.
 
-**Fix.** States [take turns](../speed/waves-of-saves.md) at their gateway. A job whose state cannot begin in time goes back with its last stored one.
+**Fix.** States [take turns](../speed/waves-of-saves.md) at their gateway. A job whose state is still far back at its deadline goes back with its last stored one.
 
-**Tests.** `gateway.TestStatesBeginInOrderAsOthersEnd` and the others in `turns_test.go`, and `progress.TestAJobGoesBackAsSoonAsItsStateCannotMakeItsDeadline`.
+**Tests.** `gateway.TestStatesBeginInOrderAsOthersEnd` and the others in `turns_test.go`, and `progress.TestAStateIsGivenUpOnlyOnceItsDeadlineHasPassed`.
 
 **Cost.** One round trip to the node for each large state. A library of 0.6 sends a first piece twice if that had to wait.

@@ -16,11 +16,36 @@ Three replicas put 6 GB on each disk, which is 15 s at 400 MB/s. A node writes e
 | Prefer the oldest state's pieces in the link's fair queue | Not built. All pieces would still be in the gateways' memory. |
 | **A queue at each gateway, which holds no bytes** | Chosen. Nothing is logged, and a turn decides nothing. A library of 0.6 is served by `again`, which it knows already. |
 
-An ask is answered each second with an estimate, and the client decides whether to go on. So no deadline travels, a notice may come while a state waits, and a worker that is closing can tell a queue that moves from a dead cluster. The estimate counts only after a quarter of the time, or one election would send a whole wave back.
+An ask is answered each second, and the client decides whether to go on. So no deadline travels, a notice may come while a state waits, and a worker that is closing can tell a queue that moves from a dead cluster.
 
 The window follows the pieces' mean delay. It grows by an eighth of what is stored, which bounds the unfinished share. I first had it halve whenever the delay passed its target. On six servers, the three gateways beside the busiest replicas then stayed at two states and stored 10 to 18 MB/s, against 88 for the others. It now shrinks by the excess, and gains one state in each round. The later runs on six servers have that change, but did not time it apart.
 
 In `models/turns.pml`, a silent state must stop counting but keep its turn. If it is forgotten, a slow link sends its first piece for ever.
+
+## No guess gives a state up
+
+The first design had two guesses, and together they lost states that 0.6 stored ([3620](../bugs/3620-slow-uplinks-lose-states.md), [3622](../bugs/3622-stall-at-a-notice-drops-states.md), [3624](../bugs/3624-slow-savers-cost-tries.md), [3627](../bugs/3627-starved-node-drops-states.md)). A state counted for 2 MiB while its client sent anything. And the node divided the bytes ahead by its recent rate, on which a client gave up after a quarter of its time. That rate was often the window's own doing, or a stall's.
+
+The estimate is deleted. The node now says only how many bytes are ahead. Once a client has turned out to be slower than the shards, its state counts only for the bytes that it has in the node, and an idle node lets two more begin in its place.
+
+| What a state counts for | Whole, of 600, when half the bytes were logged | Verdict |
+|---|---|---|
+| 2 MiB while its client sends anything | 204, 206 | The first design. Slow clients fill the window. |
+| 2 MiB for 100 ms, and then its bytes in the node | 263, 68, 75, 26, 75 | Built and undone. A busy client process was silent for half a second, got up to 170 turns at one gateway, and then sent all at once. |
+| The same, with pieces beyond the window held at the gateway, nearly whole states first ([patch](waves-of-saves-held-pieces.patch)) | 185, 34, 49 | Built and undone. The pieces came interleaved from that process, and no order at the gateway mends that. |
+| **2 MiB until a confirmed piece is followed by a pause** | 258, 225, 213 | Chosen. 100 slow machines all begin within 1.7 s. |
+
+
+| Deadlines and a starved node | Verdict |
+|---|---|
+| Never give a state up | Not built. Each job of a wave that is too large would stay claimed until its lease ran out. |
+| Give up whatever still waits at the deadline | Built first. The deadline is itself a guess at when the machine goes, and with a starved node it cut off the last 18 to 74 of 400 states, a few seconds before their turns. |
+| **Give up at the deadline only what is over 128 MiB back in a queue that moves** | Chosen. A short queue strands few jobs even if the machines go. |
+| Never shrink the window below its first size | Built and undone. It kept a starved gateway going, but on healthy nodes a neighbour's longest wait rose from 0.6 to 1.1 s to 2.7 to 5.6 s, in a wave of 600 states of 2 MB on four busy cores. The wave was no quicker. |
+| Shrink it only while more than that is really in the node | Built and undone, with waits of 2.2 and 2.9 s. Each of these two was one more condition on the shrinking in `resize`, and was measured with the second row of the table above. |
+| **Leave the gateway's own stalls out of the pieces' delay** | Chosen. A starved gateway's window stays at 20 to 35 MiB, where it had fallen to 4. |
+
+Clients that share one slow uplink look like many slow clients. More and more of them begin, and their states grow together as in 0.6. Only a measured rate could tell the two apart.
 
 ## Where pieces go
 
@@ -100,4 +125,4 @@ On those six servers it was the network. Bare TCP among them brought each 245 to
 
 A gateway could also send a state's pieces only to shards that it leads, for three crossings in place of 3.8. The mapping would then have to be stored with each value.
 
-One connection offers only two states at a time, so a machine's later states learn that they are too late only when they reach the queue.
+The runs on six servers were made before these changes to the turns' deadlines and weights.

@@ -179,6 +179,16 @@ def test_a_save_is_sent_again_until_it_is_taken(behind_proxy, proxy):
     assert behind_proxy.claim(*JOB).saved == b"1"
 
 
+def test_a_wait_for_a_states_turn_is_the_clusters_trouble(behind_proxy, proxy):
+    behind_proxy.out("job", 1)
+    job, link = behind_proxy.claim(*JOB), behind_proxy._client.link()
+    waits = iter([{"count": 1}])
+    proxy.answer = lambda request: next(waits, None) if request.get("op") == wire.ASK_TURN else None
+    began = time.monotonic()
+    job.save(LARGE, wait=True)
+    assert link.troubled_at >= began
+
+
 def test_what_cannot_be_saved_or_read_is_refused(space, tmp_path):
     space.out("job", 1)
     job = space.claim(*JOB)

@@ -9,37 +9,49 @@ import (
 
 // A wave of saves may be more than the disks can take within its notice. A job that waited for its turn until its machine went
 // would lose that state all the same, and stay claimed until its lease ran out. So it goes back with its last stored state
-// as soon as its node says that this one cannot make it. A state that has begun is never given up.
+// once its deadline has passed, if it is still far back in the queue. Nothing is given up earlier, in a stall, or once it has begun.
 
-// The node's estimate counts only once 1/observedShare of the state's time has passed, so that an election or a stalled disk
-// costs no state. It must then pass the time that is left by 1/estimateMargin, so that the disks never run out of states.
-const observedShare, estimateMargin = 4, 4
+// A state within the first shortQueue bytes waits on. Its machine may well last, and if not, only a few jobs wait for their leases.
+const shortQueue = 128 << 20
 
-var errTooLate = errcode.New(errcode.Unavailable, "so many states are waiting that this one cannot be stored before the worker leaves")
+var errTooLate = errcode.New(errcode.Unavailable, "so many states are waiting that this one could not begin before its worker had to leave")
 
 // turnOf says how a large draft waits at its node.
 func (r *Run) turnOf(d *draft) values.Turn {
 	return values.Turn{
-		Size:        d.size,
-		Wait:        func(expected time.Duration) error { return r.waitInQueue(d, expected) },
-		HasDeadline: func() bool { return r.start.Deadline != nil && !r.start.Deadline(r.start.At.Add(d.after)).IsZero() },
+		Size: d.size,
+		Wait: func(ahead uint64) error {
+			if ahead > 0 {
+				r.noteMovement()
+			}
+			if ahead <= shortQueue {
+				return nil
+			}
+			r.saver.farBackAt.Store(int64(r.saver.age()))
+			return r.checkDeadline(d)
+		},
+		IsInBackground: func() bool {
+			r.saver.mu.Lock()
+			defer r.saver.mu.Unlock()
+			return !r.isHurried()
+		},
+		HasDeadline: func() bool { return !r.deadlineOf(d).IsZero() },
 	}
 }
 
-// waitInQueue hears how long a draft will take to be stored, and says whether it should go on waiting.
-func (r *Run) waitInQueue(d *draft, expected time.Duration) error {
-	if expected > 0 {
-		r.noteMovement()
-	}
+// deadlineOf returns the zero time if a draft has none.
+func (r *Run) deadlineOf(d *draft) time.Time {
 	if r.start.Deadline == nil {
-		return nil
+		return time.Time{}
 	}
-	made := r.start.At.Add(d.after)
-	deadline := r.start.Deadline(made)
-	if deadline.IsZero() || time.Since(made) < deadline.Sub(made)/observedShare {
-		return nil
-	}
-	if left := time.Until(deadline); expected > left+left/estimateMargin {
+	return r.start.Deadline(r.start.At.Add(d.after))
+}
+
+// checkDeadline fails if any state of the connection has been far back since a draft's deadline.
+// A connection offers only a few at a time, and the others would each take another second to hear the same.
+func (r *Run) checkDeadline(d *draft) error {
+	farBackAt := r.saver.born.Add(time.Duration(r.saver.farBackAt.Load()))
+	if deadline := r.deadlineOf(d); !deadline.IsZero() && farBackAt.After(deadline) {
 		return errTooLate
 	}
 	return nil

@@ -44,6 +44,8 @@ type Saver struct {
 	count atomic.Int64
 	// movedAt is the age at which the cluster last took some of a state that was being flushed.
 	movedAt atomic.Int64
+	// farBackAt is the age at which the node last said that a state is far back in its queue.
+	farBackAt atomic.Int64
 
 	mu     sync.Mutex
 	runs   map[Claim]*Run
@@ -230,8 +232,10 @@ func (s *Saver) sendLarge(r *Run) {
 	var err error
 	release := func() { room.free.Release(size) }
 	if began := time.Now(); d != nil && !d.isSmall() {
-		turn := r.turnOf(d)
-		if d.value, err = s.cluster.Put(r.life, r.claim, &moving{d.reader(), r}, turn); err == nil {
+		if err = r.checkDeadline(d); err == nil {
+			d.value, err = s.cluster.Put(r.life, r.claim, &moving{d.reader(), r}, r.turnOf(d))
+		}
+		if err == nil {
 			release = func() { room.release(size, time.Since(began)/time.Duration(max(d.size/size, 1))) }
 		}
 	}

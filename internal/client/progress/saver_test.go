@@ -39,8 +39,9 @@ type fakeCluster struct {
 	logged []string
 	// delayPut, unless it is nil, is the time that a put takes.
 	delayPut func()
-	// queue is how long a put waits for its turn.
+	// queue is how long a put waits for its turn, and ahead what it hears meanwhile.
 	queue time.Duration
+	ahead uint64
 }
 
 func inBubble(t *testing.T, test func(t *testing.T, c *fakeCluster)) {
@@ -80,7 +81,7 @@ func (c *fakeCluster) Put(ctx context.Context, claim Claim, state io.ReadSeeker,
 	}
 	for left := c.queue - time.Second; left >= 0; left -= time.Second {
 		time.Sleep(time.Second)
-		if err := turn.Wait(left); err != nil {
+		if err := turn.Wait(c.ahead); err != nil {
 			return nil, err
 		}
 	}

@@ -46,12 +46,16 @@ func unread(source io.Reader, head []byte) io.Reader {
 type Turn struct {
 	// Size is the state's, or 0 if that is not known.
 	Size int64
-	// Wait, unless it is nil, hears about once a second how long the state will take to be stored, which is 0 if
+	// Wait, unless it is nil, hears about once a second how many bytes wait at the node up to this state's last, which is 0 if
 	// no state is getting through. If it returns an error, the put ends with that, and has sent nothing.
-	Wait func(expected time.Duration) error
+	Wait func(ahead uint64) error
+	// IsInBackground, unless it is nil, reports whether nobody waits for the state. Its wait then excuses no run.
+	IsInBackground func() bool
 	// HasDeadline, unless it is nil, reports whether the state is lost unless it is stored soon. The node's fetches then yield to it.
 	HasDeadline func() bool
 }
+
+var errQueued = errcode.New(errcode.Overloaded, "a saved state has had to wait for its turn")
 
 // awaitTurn follows the reading of the first piece.
 func (p *put) awaitTurn(ctx context.Context) error {
@@ -63,11 +67,16 @@ func (p *put) awaitTurn(ctx context.Context) error {
 			Op: wire.OpAskTurn, Space: p.space, ForClaim: p.claim, Value: &wire.Value{Size: uint64(p.turn.Size)},
 			HasDeadline: p.turn.HasDeadline != nil && p.turn.HasDeadline(),
 		})
-		if err == nil && !reply.Changed && p.turn.Wait != nil {
-			err = p.turn.Wait(time.Duration(reply.Count) * time.Millisecond)
-		}
 		if err != nil || reply.Changed {
 			return err
+		}
+		if p.turn.IsInBackground == nil || !p.turn.IsInBackground() {
+			p.Session.MeetTrouble(errQueued)
+		}
+		if p.turn.Wait != nil {
+			if err := p.turn.Wait(reply.Count); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -67,7 +69,7 @@ func TestStatesBeginInOrderAsOthersEnd(t *testing.T) {
 	require.True(t, second.expectReply().Changed)
 }
 
-func TestAStateThatWaitsHearsHowLongItWillTakeAndKeepsItsPlace(t *testing.T) {
+func TestAStateThatWaitsHearsWhatIsAheadAndKeepsItsPlace(t *testing.T) {
 	r := newRig(t, wire.Version7)
 	begun, first, second := r.takeAllTurns(1<<30), r.connect(1), r.connect(2)
 	first.askTurn(1 << 30)
@@ -86,7 +88,7 @@ func TestAStateThatWaitsHearsHowLongItWillTakeAndKeepsItsPlace(t *testing.T) {
 	require.True(t, first.expectReply().Changed)
 	reply := second.expectReply()
 	require.False(t, reply.Changed)
-	require.Greater(t, reply.Count, uint64(time.Minute.Milliseconds()), "one piece was stored in a second")
+	require.EqualValues(t, 1<<30, reply.Count)
 
 	third := r.connect(3)
 	third.askTurn(1 << 30)
@@ -94,6 +96,61 @@ func TestAStateThatWaitsHearsHowLongItWillTakeAndKeepsItsPlace(t *testing.T) {
 	begun[1].client.Close()
 	require.True(t, second.expectReply().Changed)
 	third.expectNoReply()
+}
+
+// askMany has so many more states ask for their turns.
+func (r *rig) askMany(count uint64) (asking []*worker) {
+	for id := range count {
+		w := r.connect(1000 + id)
+		w.askTurn(1 << 30)
+		asking = append(asking, w)
+	}
+	return asking
+}
+
+func TestSlowClientsHoldUpNoOthers(t *testing.T) {
+	r := newRig(t, wire.Version7)
+	slow, others := r.takeAllTurns(1<<30), r.askMany(2*firstStates)
+	r.pass(500 * time.Millisecond)
+	others[0].expectNoReply() // Their silence alone shows nothing.
+	for _, w := range slow {
+		w.storePiece(0)
+	}
+	r.pass(200 * time.Millisecond)
+	for _, w := range others {
+		require.True(t, w.expectReply().Changed)
+	}
+}
+
+func TestNoClientCountsAsSlowWhileTheNodeHoldsFramesBack(t *testing.T) {
+	r := newRig(t, wire.Version7)
+	begun, others := r.takeAllTurns(1<<30), r.askMany(firstStates)
+	r.gateway.NoteHeldFrames(true)
+	for _, w := range begun {
+		w.storePiece(0)
+	}
+	r.pass(500 * time.Millisecond)
+	others[firstStates-1].expectNoReply()
+	r.gateway.NoteHeldFrames(false)
+	r.pass(200 * time.Millisecond)
+	require.True(t, others[firstStates-1].expectReply().Changed)
+}
+
+func TestTheNodesOwnStallsDoNotShrinkTheWindow(t *testing.T) {
+	r := newRig(t, wire.Version7)
+	w := r.connect(1)
+	w.askTurn(1 << 30)
+	require.True(t, w.expectReply().Changed)
+	w.storePiece(0)
+	for piece := range uint32(200) {
+		w.sendForState(wire.OpPutPiece, &wire.Value{Serial: 1, Piece: 1 + piece}, fullPiece)
+		_, call := expectCall[*command.PutPiece](r)
+		r.now += 500 * time.Millisecond
+		call.answer(status(command.Done))
+		require.Empty(t, w.expectReply().Code)
+	}
+	r.pass(200 * time.Millisecond)
+	r.takeAllTurns(stateBytes)
 }
 
 func TestSilentAndHugeStatesHoldUpNoOthers(t *testing.T) {
@@ -112,6 +169,21 @@ func TestSilentAndHugeStatesHoldUpNoOthers(t *testing.T) {
 	// A slow link has not cost a state its turn.
 	r.takeAllTurns(1 << 30)
 	begun[0].storePiece(0)
+}
+
+func TestOneSpacesWaveHoldsUpNoOtherSpace(t *testing.T) {
+	r := newRig(t, wire.Version7)
+	r.view = topology.NewView(&catalog.State{Shards: 64, Spaces: []catalog.Space{{ID: 1, Name: "default"}, {ID: 2, Name: "other"}}, ClusterVersion: wire.Version7})
+	begun := r.takeAllTurns(stateBytes)
+	r.askMany(100)
+	other := r.connect(1)
+	other.last = wire.Request{Op: wire.OpAskTurn, Space: 2, Seq: 1, ForClaim: &wire.ClaimID{Secret: 1}, Value: &wire.Value{Size: stateBytes}}
+	other.repeat(func(*wire.Request) {})
+	other.expectNoReply()
+	for _, w := range begun[:3] {
+		w.seal()
+	}
+	require.True(t, other.expectReply().Changed)
 }
 
 func TestAFirstPieceThatComesBeforeItsTurnWaitsAndReachesNoShard(t *testing.T) {

@@ -116,7 +116,7 @@ const (
 	OpAnnounce                  // Only workers of release 0.5 send it. Its empty reply makes them store a result before the next job
 	OpLinkStage                 // Pattern, After. It records for good that the jobs of those stages may make the pattern's, and needs Version6
 	OpGetState                  // Claim, Value with a Saved.Number for its Serial, and its Piece → Tuples, a PieceTuple. It needs Version6
-	OpAskTurn                   // ForClaim, Value with a state's Size or 0 → Changed (put it now), or else Count (in how many ms it may be stored; 0 if none is getting through). It needs Version7
+	OpAskTurn                   // ForClaim, Value with a state's Size or 0 → Changed (put it now), or else Count (the bytes that wait up to its last; 0 if no state is getting through). It needs Version7
 
 	// LastOp is the highest.
 	LastOp = iota

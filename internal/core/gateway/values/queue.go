@@ -6,12 +6,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
 // A state is of no use until its last piece is stored, and in a wave of preemptions thousands are offered at once. So they
-// take turns: a gateway has only a window of them under way, and the others wait in order, without their bytes.
+// take turns: a gateway lets one begin only while the bytes of those under way fit a window, and the others wait in order, without theirs.
+// A state counts for all that its client may send at once, until that client turns out to be slow. Then only its bytes in the node count.
 // The window grows while the shards keep up. A turn only paces a put and decides nothing, so a put may go on at any other node.
 // models/turns.pml checks this, and journal/speed/waves-of-saves.md has the reasons.
 
@@ -26,6 +28,9 @@ const (
 	growthShare = 8
 	// A state may pass the queue if all that are under way are more than passingRatio times as large.
 	passingRatio = 8
+	// A client is slow once all its pieces are confirmed, and the next has taken slowAfter, and longer than the shards take.
+	// Silence before the first piece does not show that. A busy machine is silent too, and then sends all its states at once.
+	slowAfter = 100 * time.Millisecond
 	// A state counts for nothing once its client, or a shard, has held it up for idleAfter.
 	idleAfter = time.Second
 	// An ask is answered within askFor. The state keeps its place for placeLasts, so that its client can ask again.
@@ -33,6 +38,8 @@ const (
 	// Once states have waited for backlogReviews, and while one of them has a deadline, only fetchesInReview pieces of saved states
 	// are read in each. In a wave those take the same network, and a late fetch only idles a slot, where a late save is lost.
 	backlogReviews, fetchesInReview = 10, 4
+	// A node has stalled if its clock moves by more than longestStep between two ticks.
+	longestStep = 3 * env.TickInterval
 	// reviewEvery is how often the timers run.
 	reviewEvery = 100 * time.Millisecond
 )
@@ -50,8 +57,8 @@ type stateKey struct {
 type waiter interface {
 	// proceed says that the turn has come.
 	proceed()
-	// report says how long the state will take to be stored, which is 0 if nothing is getting through. It may end the request.
-	report(expected time.Duration)
+	// report says how many bytes wait up to the state's last, or 0 if nothing is getting through. It may end the request.
+	report(ahead int)
 }
 
 // turn is a state that waits, or is under way.
@@ -62,10 +69,15 @@ type turn struct {
 	// place is nil once the state is under way. waiters are its client's requests, of which there is seldom more than one.
 	place   *list.Element
 	waiters []waiter
+	// round orders the queue. A space has one state in each, so its wave holds up no other space.
+	round uint64
 	// heardAt is when it was last asked for or told, or a piece came or was answered.
 	heardAt time.Duration
-	// shards has one item for each piece that is on its way.
-	shards []uint32
+	// shards has one item for each piece that is on its way, and sentBytes is the size of those.
+	shards    []uint32
+	sentBytes int
+	// isSlow is set while its client sends pieces more slowly than the shards store them.
+	isSlow bool
 	// weight is what it counts for now.
 	weight  int
 	hasLeft bool
@@ -87,11 +99,15 @@ type queue struct {
 	memory int
 	// isCrowded reports whether the node is about to hold large requests back unread.
 	isCrowded func() bool
-	isStuck   func(shard uint32) bool
+	// holdsFrames is set while it does so, which may also be for lack of memory.
+	holdsFrames bool
+	isStuck     func(shard uint32) bool
 
 	turns    map[stateKey]*turn
 	waiting  list.List
 	underWay []*turn
+	// lastRounds has that of each space's newest state.
+	lastRounds map[uint64]uint64
 	// mayAdmit is set if anything has changed since the last admit.
 	mayAdmit bool
 	// deadlines counts the states that wait and have one.
@@ -102,17 +118,18 @@ type queue struct {
 	window, used, sentBytes int
 	// delay is the recent mean of the pieces, and leastDelay the least since the gateway last had no state.
 	delay, leastDelay time.Duration
-	// rate is the bytes that are stored in a second while states wait, and storedBytes those since the last review.
-	rate                 float64
-	storedBytes, reviews int
+	// reviews counts those since the queue was last empty.
+	reviews int
 	// storedAt is when a shard last confirmed a piece.
 	storedAt, reviewedAt time.Duration
+	// stalled is the length of the node's stalls up to ranAt.
+	stalled, ranAt time.Duration
 	// fetches are held back, oldest first. Each reports whether its request was still there.
 	fetches []func() bool
 }
 
-// join returns a state's turn, which waits at the end of the queue if it is new.
-func (q *queue) join(key stateKey, size int) *turn {
+// join returns a state's turn. A new one waits at the end of the first round that has none of its space.
+func (q *queue) join(key stateKey, space uint64, size int) *turn {
 	t := q.turns[key]
 	if t != nil {
 		return t
@@ -120,10 +137,17 @@ func (q *queue) join(key stateKey, size int) *turn {
 	if len(q.turns) == 0 {
 		q.turns, q.window = map[stateKey]*turn{}, max(min(q.memory/firstShare, mostFirstWindow), leastWindow)
 		q.delay, q.leastDelay, q.leastWaiting = 0, math.MaxInt64, math.MaxInt
-		q.reviews, q.storedBytes = 0, 0
 	}
 	t = &turn{key: key, size: size}
-	t.place, q.turns[key] = q.waiting.PushBack(t), t
+	if first := q.waiting.Front(); first == nil {
+		q.lastRounds, q.reviews = map[uint64]uint64{}, 0
+	} else {
+		t.round = max(first.Value.(*turn).round, q.lastRounds[space]) + 1
+	}
+	t.place, q.turns[key], q.lastRounds[space] = q.waiting.PushBack(t), t, t.round
+	for before := t.place.Prev(); before != nil && before.Value.(*turn).round > t.round; before = t.place.Prev() {
+		q.waiting.MoveBefore(t.place, before)
+	}
 	return t
 }
 
@@ -219,7 +243,12 @@ func (q *queue) begin(t *turn) {
 
 // hear notes that a state under way is getting on.
 func (q *queue) hear(t *turn) {
-	if t.heardAt = q.now(); !t.hasLeft {
+	t.heardAt = q.now()
+	switch {
+	case t.hasLeft:
+	case t.isSlow:
+		q.weigh(t, t.sentBytes)
+	default:
 		q.weigh(t, min(max(t.likelySize()-t.stored, leastWeight), mostWeight))
 	}
 }
@@ -254,19 +283,29 @@ func (q *queue) forget(t *turn) {
 
 // sent counts a piece that leaves for a shard.
 func (q *queue) sent(t *turn, shard uint32, bytes int) {
-	t.shards, q.sentBytes = append(t.shards, shard), q.sentBytes+bytes
+	t.shards, t.sentBytes, q.sentBytes = append(t.shards, shard), t.sentBytes+bytes, q.sentBytes+bytes
+	t.isSlow = t.isSlow && t.sentBytes < mostWeight/2
 	q.hear(t)
 }
 
 // unsend takes that back, once the piece is answered or given up.
 func (q *queue) unsend(t *turn, shard uint32, bytes int) {
 	i := slices.Index(t.shards, shard)
-	t.shards, q.sentBytes = slices.Delete(t.shards, i, i+1), q.sentBytes-bytes
+	t.shards, t.sentBytes, q.sentBytes = slices.Delete(t.shards, i, i+1), t.sentBytes-bytes, q.sentBytes-bytes
+}
+
+// noteSlow frees a slow client's room. If the shards are idle, it adds as much, so a crowd of such clients begins in a few rounds.
+func (q *queue) noteSlow(t *turn) {
+	if q.waiting.Len() > 0 && q.sentBytes < q.window/growthShare && q.delay-q.leastDelay <= targetQueueing {
+		q.setWindow(q.window + t.weight)
+	}
+	t.isSlow = true
+	q.weigh(t, 0)
 }
 
 // stored notes that a shard has confirmed a piece after so long.
 func (q *queue) stored(t *turn, bytes int, took time.Duration) {
-	q.storedBytes, q.storedAt = q.storedBytes+bytes, q.now()
+	q.storedAt = q.now()
 	if bytes > 0 {
 		q.resize(bytes, took)
 	}
@@ -274,6 +313,13 @@ func (q *queue) stored(t *turn, bytes int, took time.Duration) {
 		q.forget(t)
 	}
 	q.hear(t)
+}
+
+// runTime is a clock that leaves out the node's own stalls. They delay pieces too, but fewer pieces would be no quicker.
+func (q *queue) runTime() time.Duration {
+	now := q.now()
+	q.stalled, q.ranAt = q.stalled+max(now-q.ranAt-longestStep, 0), now
+	return now - q.stalled
 }
 
 func (q *queue) resize(bytes int, took time.Duration) {
@@ -292,8 +338,10 @@ func (q *queue) resize(bytes int, took time.Duration) {
 	default:
 		q.window += bytes / growthShare
 	}
-	q.window = max(min(q.window, q.memory/mostShare), leastWindow)
+	q.setWindow(q.window)
 }
+
+func (q *queue) setWindow(bytes int) { q.window = max(min(bytes, q.memory/mostShare), leastWindow) }
 
 // isBacklogged reports whether states have been waiting for a while, one of them has a deadline, and they are getting through.
 func (q *queue) isBacklogged() bool {
@@ -311,6 +359,7 @@ func (q *queue) fetch(start func() bool) {
 
 // tick runs the timers.
 func (q *queue) tick() {
+	q.runTime()
 	now := q.now()
 	if len(q.turns)+len(q.fetches) == 0 || now-q.reviewedAt < reviewEvery {
 		return
@@ -327,20 +376,12 @@ func (q *queue) tick() {
 			q.forget(t)
 		case silence >= idleAfter && (len(t.shards) == 0 || slices.ContainsFunc(t.shards, q.isStuck)):
 			q.weigh(t, 0)
+		case !t.isSlow && t.stored > 0 && len(t.shards) == 0 && silence >= max(slowAfter, q.delay) && !q.holdsFrames:
+			q.noteSlow(t)
 		}
 	}
-	q.measureRate(now)
+	q.reviews, q.reviewedAt = q.reviews+1, now
 	q.tellWaiters(now)
-}
-
-// measureRate keeps the mean since states began to wait, or over about the last ten seconds.
-func (q *queue) measureRate(now time.Duration) {
-	const memory = 100
-	if q.reviews = min(q.reviews+1, memory); q.waiting.Len() == 0 {
-		q.reviews = 1
-	}
-	q.rate += (float64(q.storedBytes)/(now-q.reviewedAt).Seconds() - q.rate) / float64(q.reviews)
-	q.storedBytes, q.reviewedAt = 0, now
 }
 
 // tellWaiters counts only the states whose clients are asking, since the others may have given up.
@@ -354,15 +395,14 @@ func (q *queue) tellWaiters(now time.Duration) {
 			}
 			continue
 		}
-		if ahead += t.likelySize(); now-t.heardAt < askFor {
-			continue
+		if now-q.storedAt < askFor {
+			ahead += max(t.likelySize(), leastWeight)
 		}
-		var expected time.Duration
-		if t.heardAt = now; q.rate > 0 && now-q.storedAt < askFor {
-			expected = max(time.Duration(min(float64(ahead)/q.rate, time.Hour.Seconds())*float64(time.Second)), time.Millisecond)
-		}
-		for _, w := range slices.Clone(t.waiters) {
-			w.report(expected)
+		if now-t.heardAt >= askFor {
+			t.heardAt = now
+			for _, w := range slices.Clone(t.waiters) {
+				w.report(ahead)
+			}
 		}
 	}
 }

@@ -16,7 +16,7 @@ func TestTheWindowShrinksWithTheDelayButNotAllAtOnce(t *testing.T) {
 	}
 	for queueing, states := range map[time.Duration]int{50 * time.Millisecond: 128, 120 * time.Millisecond: 12, time.Second: 2} {
 		q := &queue{memory: 1 << 30, isCrowded: func() bool { return false }}
-		q.join(stateKey{}, 0)
+		q.join(stateKey{}, 0, 0)
 		q.resize(limits.PieceBytes, 0)
 		for range 20_000 {
 			q.resize(limits.PieceBytes, queueing)

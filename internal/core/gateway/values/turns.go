@@ -1,8 +1,6 @@
 package values
 
 import (
-	"time"
-
 	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -37,16 +35,16 @@ func (o *turnRequest) Validate(*kernel.Preparer) error {
 }
 
 func (o *turnRequest) Start() {
-	o.turn = o.queue.join(keyOf(&o.Request), int(o.Value.Size))
+	o.turn = o.queue.join(keyOf(&o.Request), o.Space, int(o.Value.Size))
 	o.queue.setDeadline(o.turn, o.HasDeadline)
 	o.queue.await(o.turn, o)
 }
 
 func (o *turnRequest) proceed() { o.Reply(&wire.Reply{Changed: true}) }
 
-func (o *turnRequest) report(expected time.Duration) {
+func (o *turnRequest) report(ahead int) {
 	o.queue.leave(o.turn, o, true)
-	o.Reply(&wire.Reply{Count: uint64(expected.Milliseconds())})
+	o.Reply(&wire.Reply{Count: uint64(ahead)})
 }
 
 func (o *turnRequest) Leave() {
@@ -70,7 +68,7 @@ func (o *valueRequest) awaitTurn() bool {
 	if len(o.Body) < limits.PieceBytes {
 		size = len(o.Body)
 	}
-	t := o.queue.join(keyOf(&o.Request), size)
+	t := o.queue.join(keyOf(&o.Request), o.Space, size)
 	if o.queue.beginAtOnce(t) {
 		return false
 	}
@@ -92,7 +90,7 @@ func (o *earlyPiece) proceed() {
 	}
 }
 
-func (o *earlyPiece) report(time.Duration) {}
+func (o *earlyPiece) report(int) {}
 
 func (o *earlyPiece) Leave() { o.queue.leave(o.turn, o, false) }
 
@@ -103,7 +101,7 @@ func (o *valueRequest) countPiece() {
 	case o.Op == wire.OpSealPut || o.Op == wire.OpDeleteValue:
 		o.queue.forget(t)
 	case len(o.Body) > 0 || o.Op == wire.OpBeginPut:
-		o.turn = t
+		o.turn, o.sentAt = t, o.queue.runTime()
 		o.queue.sent(t, o.shard, len(o.Body))
 	}
 }
@@ -116,7 +114,7 @@ func (o *valueRequest) countAnswer(isStored bool) {
 	}
 	o.turn = nil
 	if o.queue.unsend(t, o.shard, len(o.Body)); isStored {
-		o.queue.stored(t, len(o.Body), o.Gateway.Env.Now()-o.Began())
+		o.queue.stored(t, len(o.Body), o.queue.runTime()-o.sentAt)
 	} else {
 		o.queue.forget(t)
 	}

@@ -3,6 +3,7 @@ package values
 
 import (
 	"crypto/sha256"
+	"time"
 
 	"github.com/shardline/shardline/internal/core/gateway/kernel"
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -19,6 +20,8 @@ type valueRequest struct {
 	queue   *queue
 	// turn is set while this is a piece of a state that the queue counts as on its way.
 	turn *turn
+	// sentAt is by the queue's runTime.
+	sentAt time.Duration
 }
 
 // Room has the queue of the large states that this gateway's clients save.
@@ -33,6 +36,9 @@ func New(g *kernel.Gateway) *Room {
 
 // Flush begins the states that there is room for.
 func (r *Room) Flush() { r.queue.admit() }
+
+// NoteHeldFrames says whether the node holds large frames back.
+func (r *Room) NoteHeldFrames(are bool) { r.queue.holdsFrames = are }
 
 // Tick runs the timers.
 func (r *Room) Tick() { r.queue.tick() }

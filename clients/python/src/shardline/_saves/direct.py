@@ -205,6 +205,9 @@ class Saves:
         self._hurried = self._made
         self._changed.notify()
 
+    def _is_hurried(self) -> bool:
+        return self._hurried > max(self._stored, self._refused)
+
     def _replace_waiting(self, draft: _Draft | None) -> None:
         older, self._waiting = self._waiting, draft
         if older is not None:
@@ -227,7 +230,7 @@ class Saves:
         with self._changed:
             while self._waiting is not None:
                 left = min(self._due_at - time.monotonic(), _LONGEST_PERIOD)
-                if left <= 0 or self._hurried > max(self._stored, self._refused):
+                if left <= 0 or self._is_hurried():
                     draft, self._waiting = self._waiting, None
                     return draft
                 self._changed.wait(left)
@@ -249,7 +252,8 @@ class Saves:
         if len(head := draft.state.read(wire.INLINE_STATE_BYTES + 1)) <= wire.INLINE_STATE_BYTES:
             save["state"] = head  # type: ignore[assignment]
         else:
-            save["value"] = self._sender.put_state(self._space, self._claim, draft.state)  # type: ignore[assignment]
+            value = self._sender.put_state(self._space, self._claim, draft.state, self._is_hurried)
+            save["value"] = value  # type: ignore[assignment]
         request = {"op": wire.SETTLE, "space": self._space, "shard": shard, "saves": [save]}
         return next(iter(self._sender.call(request).get("unsaved", ())), None)
 

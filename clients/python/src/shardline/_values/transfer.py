@@ -8,7 +8,7 @@ import itertools
 import os
 import re
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import IO, Any
@@ -56,15 +56,21 @@ class Transfer(Calls):
                 finally:
                     self.abandon()
 
-    def put_state(self, space: int, claim: ClaimID, state: IO[bytes]) -> Message:
-        """Store a job's large state, and return the `value` for its save."""
+    def put_state(
+        self, space: int, claim: ClaimID, state: IO[bytes], is_awaited: Callable[[], bool]
+    ) -> Message:
+        """Store a job's large state, and return the `value` for its save.
+
+        A wait for its turn is the cluster's trouble, if is_awaited says that it holds the job up.
+        """
         owner = {"for_claim": claim, "as_state": True}
         while True:
             _check_size(size := state.seek(0, os.SEEK_END))
             state.seek(0)
             try:
                 pieces = _read_pieces(state)
-                if self._await_turn(space, claim, size) and size >= _LEAST_HEADLESS_BYTES:
+                has_turn = self._await_turn(space, claim, size, is_awaited)
+                if has_turn and size >= _LEAST_HEADLESS_BYTES:
                     pieces = itertools.chain([b""], pieces)
                 value: Message = self._put_once(space, pieces, owner).request(0)["value"]
                 return value
@@ -73,12 +79,16 @@ class Transfer(Calls):
             finally:
                 self.abandon()
 
-    def _await_turn(self, space: int, claim: ClaimID, size: int) -> bool:
+    def _await_turn(
+        self, space: int, claim: ClaimID, size: int, is_awaited: Callable[[], bool]
+    ) -> bool:
         """A node lets only some states be put at a time. Return False if it is too old for that."""
         ask = {"op": wire.ASK_TURN, "space": space, "for_claim": claim, "value": {"size": size}}
         while self._client.link().cluster_version >= _VERSION_WITH_TURNS:
             if self.call(dict(ask)).get("changed"):
                 return True
+            if is_awaited():
+                self._client.link().meet_trouble("a saved state has had to wait for its turn")
         return False
 
     def get_state(self, space: int, claim: ClaimID, saved: Message, write: cache.Write) -> None:
