@@ -13,3 +13,5 @@ Storing the refused result instead would defeat the reserve. Renumbering the out
 **Test.** `TestAReportOvertakesTheResultsThatAFullShardRefusesAndCountsOnce`.
 
 **Cost.** While a shard refuses a sender, that sender's reports are sent twice, and up to a tick later. [Some waits are left](../open/1387-report-waits-behind-a-refused-result.md).
+
+The earlier case had stopped showing the bug, since the replica now moves off the full disk within seconds. With the spare nodes stopped, the old code gave no last job in 10 s, and the new one gives it at once.
