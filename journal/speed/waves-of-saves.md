@@ -40,7 +40,7 @@ The estimate is deleted. The node now says only how many bytes are ahead. Once a
 |---|---|
 | Never give a state up | Not built. Each job of a wave that is too large would stay claimed until its lease ran out. |
 | Give up whatever still waits at the deadline | Built first. The deadline is itself a guess at when the machine goes, and with a starved node it cut off the last 18 to 74 of 400 states, a few seconds before their turns. |
-| **Give up at the deadline only what is over 128 MiB back in a queue that moves** | Chosen. A short queue strands few jobs even if the machines go. |
+| **Give up at the deadline only what is over 128 MiB back in a queue that moves** | Chosen. A short queue strands few jobs even if the machines go. It counts once for each round in which a connection offers its states. Without that, 2,400 states from 300 machines were still being stored 10 s after their deadline. |
 | Never shrink the window below its first size | Built and undone. It kept a starved gateway going, but on healthy nodes a neighbour's longest wait rose from 0.6 to 1.1 s to 2.7 to 5.6 s, in a wave of 600 states of 2 MB on four busy cores. The wave was no quicker. |
 | Shrink it only while more than that is really in the node | Built and undone, with waits of 2.2 and 2.9 s. Each of these two was one more condition on the shrinking in `resize`, and was measured with the second row of the table above. |
 | **Leave the gateway's own stalls out of the pieces' delay** | Chosen. A starved gateway's window stays at 20 to 35 MiB, where it had fallen to 4. |

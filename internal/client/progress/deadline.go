@@ -11,7 +11,7 @@ import (
 // would lose that state all the same, and stay claimed until its lease ran out. So it goes back with its last stored state
 // once its deadline has passed, if it is still far back in the queue. Nothing is given up earlier, in a stall, or once it has begun.
 
-// A state within the first shortQueue bytes waits on. Its machine may well last, and if not, only a few jobs wait for their leases.
+// A connection whose states have at most shortQueue bytes to wait for goes on. Its machine may well last, and if not, only a few jobs wait for their leases.
 const shortQueue = 128 << 20
 
 var errTooLate = errcode.New(errcode.Unavailable, "so many states are waiting that this one could not begin before its worker had to leave")
@@ -24,10 +24,9 @@ func (r *Run) turnOf(d *draft) values.Turn {
 			if ahead > 0 {
 				r.noteMovement()
 			}
-			if ahead <= shortQueue {
-				return nil
+			if ahead*r.saver.roundsFor(r.claim.ID.Shard) > shortQueue {
+				r.saver.farBackAt.Store(int64(r.saver.age()))
 			}
-			r.saver.farBackAt.Store(int64(r.saver.age()))
 			return r.checkDeadline(d)
 		},
 		IsInBackground: func() bool {
@@ -39,6 +38,14 @@ func (r *Run) turnOf(d *draft) values.Turn {
 	}
 }
 
+// roundsFor is how often the connection must pass through the queue, since it offers only a few of a shard's states at a time.
+func (s *Saver) roundsFor(shard uint32) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	room := s.putRoom[shard]
+	return uint64((room.wanted-1)/(mostPutBytes-room.withheld) + 1)
+}
+
 // deadlineOf returns the zero time if a draft has none.
 func (r *Run) deadlineOf(d *draft) time.Time {
 	if r.start.Deadline == nil {
@@ -48,7 +55,7 @@ func (r *Run) deadlineOf(d *draft) time.Time {
 }
 
 // checkDeadline fails if any state of the connection has been far back since a draft's deadline.
-// A connection offers only a few at a time, and the others would each take another second to hear the same.
+// The others would each take another second to hear the same.
 func (r *Run) checkDeadline(d *draft) error {
 	farBackAt := r.saver.born.Add(time.Duration(r.saver.farBackAt.Load()))
 	if deadline := r.deadlineOf(d); !deadline.IsZero() && farBackAt.After(deadline) {

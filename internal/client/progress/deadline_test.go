@@ -45,7 +45,7 @@ func TestTheStatesBehindOneThatIsTooLateGoBackWithIt(t *testing.T) {
 	const deadline = 20 * time.Second
 	inBubble(t, func(t *testing.T, cluster *fakeCluster) {
 		began := time.Now()
-		cluster.queue, cluster.ahead = time.Minute, 1<<40
+		cluster.queue, cluster.ahead = time.Minute, shortQueue/2 // That is far back for the last of them.
 		var saves sync.WaitGroup
 		for secret := range uint64(10) {
 			r := cluster.begin(secret, Start{Deadline: func(time.Time) time.Time { return began.Add(deadline) }})
