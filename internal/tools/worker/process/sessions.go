@@ -5,6 +5,7 @@
 package process
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"os"
@@ -56,7 +57,7 @@ func (g *Guard) Start(program *exec.Cmd, stopping Stopping) (*Session, error) {
 		if s.leaders = map[int]bool{program.Process.Pid: true}; s.WithDescendants {
 			addDescendants(s.leaders)
 		}
-		members := membersOf(s.leaders)
+		members := inOrderOfStart(membersOf(s.leaders), program.Process.Pid)
 		s.wasTerminated.Store(true)
 		s.adopt()
 		s.Around(func() {
@@ -138,6 +139,12 @@ func membersOf(leaders map[int]bool) []int {
 		leader, err := unix.Getsid(pid)
 		return err != nil || !leaders[leader]
 	})
+}
+
+// inOrderOfStart sorts processes that began after first, although IDs wrap around. A shell that outlived its child would go on, or complain.
+func inOrderOfStart(pids []int, first int) []int {
+	slices.SortFunc(pids, func(a, b int) int { return cmp.Compare(uint32(a-first), uint32(b-first)) })
+	return pids
 }
 
 // signalEach returns how many of the processes it found.
