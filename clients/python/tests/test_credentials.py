@@ -5,15 +5,18 @@ import inspect
 import json
 import linecache
 import pickle
+import selectors
 import socket
 import ssl
 import subprocess
 import sys
+import threading
 import time
 import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from importlib import import_module
+from types import SimpleNamespace
 
 import pytest
 
@@ -93,29 +96,39 @@ def test_a_client_keeps_its_place_at_a_node_that_shows_signs_of_life(secured):
 
 
 @pytest.mark.parametrize("words", [b"\x16", b"SSH-2.0", b""])
-def test_connect_outlasts_a_crowded_node_and_nothing_else(secured, words):
+def test_connect_outlasts_a_crowded_node_and_nothing_else(secured, words, monkeypatch):
+    class Selector(selectors.DefaultSelector):
+        def select(self, timeout):
+            listening.set()
+            return super().select(timeout)
+
     def turn_away():
         is_crowded = True
         with contextlib.suppress(OSError), door:
             while is_crowded:
                 with door.accept()[0] as client:
                     client.recv(65536)
+                    listening.wait(30)  # The client misses a sign that comes before it waits.
+                    listening.clear()
                     is_crowded = time.monotonic() < crowded_until
                     if not is_crowded:
                         file.write_text(json.dumps({**saved, "addrs": [address]}))
                     client.sendall(words)
 
     address, folder = secured
+    listening, module = threading.Event(), SimpleNamespace(**vars(selectors))
+    module.DefaultSelector = Selector
+    monkeypatch.setattr(dial, "selectors", module)
     for connect in shardline.connect, shardline.aio.connect:
         assert isinstance(connect.__kwdefaults__["timeout"], Patience)
     saved, file = json.loads((folder / "worker.json").read_text()), folder / "crowded.json"
-    crowded_until = time.monotonic() + 4
+    crowded_until = time.monotonic() + 6
     with socket.create_server(("127.0.0.1", 0)) as door, ThreadPoolExecutor() as pool:
         door.settimeout(30 if words == b"\x16" else 2.5)
         file.write_text(json.dumps({**saved, "addrs": [f"127.0.0.1:{door.getsockname()[1]}"]}))
         pool.submit(turn_away)
         if words == b"\x16":
-            shardline.connect(credentials=file, timeout=Patience(3.5)).close()
+            shardline.connect(credentials=file, timeout=Patience(5)).close()
         else:
             with pytest.raises(shardline.Unavailable):
                 shardline.connect(credentials=file, timeout=Patience(0.5))
