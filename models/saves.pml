@@ -28,6 +28,8 @@
  * not advanced between them. Every save that arrives has a step that answers it, so none waits for another run.
  * A tentative save stops no run, and is refused only beside a run that can still save. Taking a save back ends no copy.
  *
+ * NO_ROOM sets no copy aside, which keeps a search with four runs within memory.
+ *
  * Broken variants (define one):
  *   ANY_CLAIM_SAVES  an overtaken holder may save
  *   UNFENCED         a run may save after it has lost its claim
@@ -365,7 +367,9 @@ active proctype leader() {
   :: d_step { job == waiting && runs < RUNS -> job = claimed; begin_run(holder) }
   :: d_step { holder != NONE -> chosen = holder }
   :: d_step { IS_STILL_CHOSEN && runs < RUNS -> begin_copy(false, false) }
+#ifndef NO_ROOM
   :: d_step { IS_STILL_CHOSEN && runs < RUNS -> begin_copy(false, true) }
+#endif
   :: d_step { IS_STILL_CHOSEN && runs < RUNS -> begin_copy(true, false) }
   :: d_step { job == parked -> job = waiting; failures = 0; holders_failures = 0; losses = 0; losses_in_a_row = 0 }  /* a requeue */
   od

@@ -41,5 +41,5 @@ The first runs of the main job in the model showed no replacement at all. The mo
 - One worker never has two runs of a job, since they might share its files. So a worker's overdue copy is still replaced by its own next, if no other worker takes that. With only one healthy worker, a long job can so start again, each time with twice as long.
 - The latest of five copies is replaced too, after at least 24 late ages or the same multiple of the limit on silence.
 - Failed copies can still end a first run; see [3447](../bugs/3447-failed-copies-park-a-healthy-job.md).
-- The Spin model has one copy that is set aside, and holds in 11,671,913 states with three runs.
+- The Spin model has one copy that is set aside, and holds in 11,671,913 states with three runs. The search with four sets none aside, and is as it was.
 - The main job has not been run again on real machines.
