@@ -303,7 +303,7 @@ func TestAWorkerThatIsCutOffStartsNoLostJob(t *testing.T) {
 	var lost atomic.Bool
 	handle := s.onceAhead(func(context.Context, sl.Tuple, int64) error {
 		line.cut()
-		assert.NoError(t, s.Work(s.ctx, intJobs, succeed, sl.UntilDone()))
+		assert.NoError(t, s.Work(s.ctx, intJobs, succeed, sl.UntilDone(), sl.WithSlots(32)))
 		lost.Store(true)
 		line.mend()
 		return nil
