@@ -41,6 +41,7 @@ func (c *Claim) SaveAndWait(ctx context.Context, state []byte) error {
 	if loop.HoldsUpHandler() {
 		defer run.NotePause(time.Now())
 	}
+	defer loop.NoteWait(c.handling)()
 	return run.SaveAndWait(ctx, own)
 }
 

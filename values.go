@@ -6,6 +6,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/shardline/shardline/internal/client/loop"
 	"github.com/shardline/shardline/internal/client/values"
 	"github.com/shardline/shardline/internal/protocol/valueref"
 )
@@ -35,7 +36,9 @@ func (c *Client) Put(ctx context.Context, r io.Reader) (ref string, err error) {
 // Put is [Client.Put] for a result. The value appears when the claim is finished, and is
 // discarded if the claim ends in any other way. A [Handler] gets its claim from [ClaimOf].
 func (c *Claim) Put(ctx context.Context, r io.Reader) (ref string, err error) {
+	flushed := loop.NoteWait(c.handling)
 	c.job.FlushForPut(ctx) // An earlier save that came later would keep the value.
+	flushed()
 	return textOfRef(values.Client{Session: c.job.Terms.Session}.Put(ctx, c.job.Terms.Space, new(c.job.ID), r))
 }
 

@@ -6,3 +6,4 @@
 - **Fix.** A late answer is asked for again, in another shared request, up to twice. That is the rule for a job's own reads, which on a slow link would otherwise never start.
 - **Test.** `TestSharedReadsThatComeLateAreMadeAgain` fails without the fix.
 - **Cost.** If replies take over 2 s beyond their wait at the node, a job starts up to two round trips later.
+- **The rest.** A job with a single read made only one round of its own, in Go and in Python, so a late answer to that still counted as fresh. It is now repeated like any other, which `TestAJobsOnlyReadIsMadeAgainIfItComesLate` and `test_slow_reads.py` check. A job that has waited over 2 s for its only match pays one more read.

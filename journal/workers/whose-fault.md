@@ -19,6 +19,27 @@ The loop keeps the time of the last report, and not a flag for each run. A child
 
 One dead address among several is no trouble, or a third of all bad runs would be excused while a node is down. The same holds for a frozen one (3443). A client reports a round or a search in which no node answered, and a node's word that it is cut off.
 
+## A run that is stopped while it waits
+
+Those reports need an error or a node's advice. A slow shard brings neither, and a stopped one brings advice only after 1.5 s (bugs 3602 and 3603). The options were weighed by reasoning, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Have nodes advise sooner | Any delay leaves a window, and slow disks never cause advice. |
+| Have a client report each call that takes long | One large call would excuse a job that always hangs later, for ever. It also needs a timer for each call. |
+| Excuse a run that has any open call at its stop | A job that hangs in a loop of quick calls nearly always has one, and so has a job in `rd`. |
+| **Before the stop, follow the open calls until they end or are late** | Chosen. It costs a calm call two stores. |
+
+One threshold remains, since an open call alone proves nothing: an answer is late after half a second. A wrong "late" only gives a bad job one more run. A call that may block is judged by an `rdp` of its pattern, which needs the same shards. If that finds a match and a `rd` or `in` still goes on, it is waiting for the cluster too, as for a slow log. While a job waits for its worker to store a save or an earlier result, the worker's calls count as its own. A save in the background does not count.
+
+The worker asks, because a killed program cannot tell. So each client of a program keeps a connection to the gate. A client that is frozen, or whose interpreter is locked, does not answer, and is rightly taken to be computing.
+
+The rule has limits:
+
+- A job that hangs in a loop of calls which each take over half a second in a calm cluster, such as searches of millions of tuples, is excused each time.
+- A run that was slowed earlier, and is computing at its stop, is excused only by an error or by advice.
+- A Go handler's call is its own only if it has the handler's context.
+
 ## Where a retry runs
 
 A worker left its failed jobs to others for as long as those finished anything. That was too long for jobs that fail by chance, and too short for futures.

@@ -65,3 +65,23 @@ def test_a_job_that_waited_at_its_node_makes_no_read_of_its_own(space, monkeypat
             assert job.reads == (("param", 1),)
     loader.join()
     assert own_reads == []
+
+
+def test_a_jobs_only_read_is_made_again_if_it_comes_late(space, monkeypatch):
+    read = kept.read
+
+    def late_once(*args):
+        monkeypatch.setattr(kept, "read", read)
+        found = yield from read(*args)
+        space.take("param", 0)
+        space.out("param", 1)
+        yield 2.0
+        return found
+
+    monkeypatch.setattr(reads, "decode", lambda _, jobs: [()] * jobs)
+    monkeypatch.setattr(kept, "read", late_once)
+    space.out("param", 0)
+    space.out("job", 1)
+    for job in space.jobs("job", int, reads=[("param", int)], limit=1):
+        with job:
+            assert job.reads == (("param", 1),)

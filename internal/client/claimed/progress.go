@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/client/progress"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/pace"
 )
 
 func (c *Job) run() progress.Claim { return progress.Claim{Space: c.Terms.Space, ID: c.ID} }
@@ -21,8 +23,27 @@ func (c *Job) Progress(start progress.Start) *progress.Run {
 // Flush sends the job's newest state, and waits for that. It precedes every ending but a finish.
 func (c *Job) Flush(ctx context.Context) {
 	if run := c.Terms.Saver.Find(c.run()); run != nil {
+		if !c.FlushBy.IsZero() {
+			var cancel context.CancelFunc
+			ctx, cancel = c.whileYoung(ctx)
+			defer cancel()
+		}
 		_ = run.Flush(ctx) // A refusal has been logged, and the ending meets any other error itself.
 	}
+}
+
+// whileYoung returns a context that ends at FlushBy. A claim does not age while its shard has no leader,
+// so the time that is left counts from that shard's next answer.
+func (c *Job) whileYoung(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	session, left := c.Terms.Session, time.Until(c.FlushBy)
+	renewal := &wire.Request{Op: wire.OpRenew, Space: c.Terms.Space, Claim: new(c.ID)}
+	go func() {
+		defer cancel()
+		_, _ = session.Call(ctx, renewal) // The ending meets any error itself.
+		pace.Sleep(ctx, left)
+	}()
+	return ctx, cancel
 }
 
 // FlushForPut is Flush before a put.

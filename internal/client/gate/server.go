@@ -47,7 +47,8 @@ type Server struct {
 	save   func(context.Context, Save) error
 	hear   func(slot int, trouble error)
 	// strangers counts the connections of other users that have yet to show a key.
-	strangers atomic.Int32
+	strangers  atomic.Int32
+	attendants attendants
 	// Close stops serving, which lets every caller go on.
 	Close func()
 }
@@ -57,6 +58,7 @@ type Server struct {
 func Listen(await func(context.Context, Question) error, save func(context.Context, Save) error, hear func(slot int, trouble error)) (*Server, error) {
 	// An abstract name needs no writable folder, and leaves nothing behind.
 	s := &Server{addr: "@shardline-gate-" + rand.Text(), secret: rand.Text() + "-", await: await, save: save, hear: hear}
+	s.attendants.bySlot = map[int][]*attendant{}
 	if runtime.GOOS != "linux" {
 		s.addr = "/tmp/" + s.addr[1:] // TMPDIR may be too long for a socket's name
 	}
@@ -126,6 +128,9 @@ func (s *Server) serve(ctx context.Context, conn net.Conn, isTrusted bool) {
 		case ok && m.Type == "trouble":
 			s.hear(slot, errors.New(cmp.Or(m.Error, "its program gave no reason")))
 			answer.Begin("noted")
+		case ok && m.Type == "attend":
+			s.attendants.serve(slot, conn, reader)
+			return
 		default:
 			return
 		}

@@ -24,6 +24,8 @@ type Config struct {
 	Prepare func(context.Context, *Slot) error
 	// Observe is told what becomes of each job, unless it is nil.
 	Observe func(Report)
+	// AskPrograms, unless it is nil, returns an error if the cluster owes a slot's programs an answer; see inquiry.go.
+	AskPrograms func(slot int) error
 
 	// Slots is how many jobs run at once, and at least 1.
 	Slots int

@@ -74,7 +74,7 @@ func withAdviceOnSize(cause error) error {
 // wasTakenAway reports whether a failed job's claim has ended before its maximum age, as when a full disk takes it back. The job's
 // own puts fail then, so its failure says nothing about this worker. The cluster takes no job back in its first second.
 func (l *loop) wasTakenAway(claim *claimed.Job, run jobRun) bool {
-	if maxAge := fromMillis(l.Lease.MaxAgeMillis); run.took < time.Second || maxAge > 0 && clock()-claim.Arrived >= maxAge {
+	if maxAge := fromMillis(l.Lease.MaxAgeMillis); run.took < time.Second || maxAge > 0 && clock()-claim.Received >= maxAge {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(l.working, censusWait)

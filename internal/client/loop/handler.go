@@ -99,6 +99,8 @@ type Slot struct {
 	wasQueued bool
 	// trouble is the last that the slot's programs have told of; see trouble.go.
 	trouble atomic.Pointer[session.Trouble]
+	// waits counts those of its job for the worker; see inquiry.go.
+	waits atomic.Int32
 }
 
 // handling is a handler's context.
@@ -114,6 +116,8 @@ type handling struct {
 	stop   context.CancelCauseFunc
 	// aging stops the run at its maximum age, or is nil.
 	aging *time.Timer
+	// owed is set if the cluster owed the run an answer when that was to be stopped.
+	owed atomic.Pointer[error]
 	// early is set by whichever of the slot and a timer is first to see to the end of such a run.
 	early atomic.Pointer[earlyVerdict]
 	// started is when the run began. progress is nil until the handler asks for it.

@@ -63,7 +63,7 @@ type loop struct {
 	patience time.Duration
 	// runLimit is the maximum age that the user has asked for, in a loop with batches.
 	runLimit time.Duration
-	// ageLimit is how long after its arrival a job's run is stopped, or 0; see lost.go.
+	// ageLimit is how long after its receipt a job's run is stopped, or 0; see lost.go.
 	ageLimit time.Duration
 	pool     batchPool
 	// portion is nil unless the loop shares its slots with those of other spaces.
@@ -451,9 +451,14 @@ func (l *loop) receive(claims []claimed.Job, sentAt time.Duration) {
 	if len(claims) == 0 {
 		return
 	}
-	arrived := l.arrival(sentAt)
+	arrived, received := l.arrival(sentAt), clock()
+	var flushBy time.Time
+	if l.ageLimit > 0 || l.Lease.Backstop {
+		flushBy = time.Now().Add(fromMillis(l.Lease.MaxAgeMillis) - endingMargin)
+	}
 	for i := range claims {
 		claims[i].FirstRequested, claims[i].Requested, claims[i].Arrived = sentAt, sentAt, arrived
+		claims[i].Received, claims[i].FlushBy = received, flushBy
 	}
 	l.company.forget(claims[0].Terms.Space)
 	l.meter.Enter(claims[0].Terms.Space, sentAt)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/client/gate"
 	"github.com/shardline/shardline/internal/client/health"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 )
@@ -23,8 +24,14 @@ func (e lostError) Unwrap() error { return e.error }
 var errLost = lostError{errcode.New(errcode.ClaimLost, "the job's claim has run out or was taken back, so its run was stopped")}
 
 // A shard counts a try for a claim that reaches its maximum age, even if the job's machine hangs. So the loop stops such a run
-// itself and judges it as a failure, and the claim lasts ageMargin longer.
-const ageMargin = time.Second
+// itself and judges it as a failure, and the claim lasts ageMargin longer than that age and the signal grace.
+const (
+	ageMargin = 3 * time.Second
+	// This much of the margin is for the inquiry and for the handler's return. A run that is not over by then is judged without it.
+	returnMargin = gate.InquiryWait + 250*time.Millisecond
+	// The last of it is for the request that ends the claim, which then waits for no state.
+	endingMargin = 1500 * time.Millisecond
+)
 
 // errTooOld replaces all that the handler of such a run returns.
 var errTooOld error = tooOldError{}
@@ -56,10 +63,11 @@ func (s *Slot) beginRun(first *claimed.Job, others []*claimed.Job, started time.
 	}
 	if s.loop.ageLimit > 0 {
 		claim := *first // A handler may change the original at any time.
-		h.aging = time.AfterFunc(first.Arrived+s.loop.ageLimit-clock(), func() {
-			if h.claims.CompareAndSwap(1, tooOld) {
+		tooOldAt := first.Received + s.loop.ageLimit
+		h.aging = time.AfterFunc(tooOldAt-clock(), func() {
+			if h.inquire(); h.claims.CompareAndSwap(1, tooOld) {
 				h.stop(errLost)
-				time.AfterFunc(s.loop.SignalGrace+ageMargin/2, func() { h.judgeIfStuck(&claim) })
+				time.AfterFunc(tooOldAt+s.loop.SignalGrace+returnMargin-clock(), func() { h.judgeIfStuck(&claim) })
 			}
 		})
 	}

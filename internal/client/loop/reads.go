@@ -148,12 +148,8 @@ func (s *Slot) matchReads(ctx context.Context, job *claimed.Job) error {
 // read makes the jobs' missing reads, by rd or rdp. The first job is the oldest, so its claim speaks for all.
 func (s *Slot) read(ctx context.Context, op wire.Op, jobs []*claimed.Job) error {
 	return s.loop.whileClaimed(ctx, jobs[0], func(ctx context.Context) error {
-		// While one read waited, the others may have grown old. On a slow link they always will.
-		rounds := 1 + mostRereads
-		if len(jobs) == 1 && len(jobs[0].Reads) == 1 {
-			rounds = 1
-		}
-		for range rounds {
+		// An answer may come late, and while one read waited, the others may have grown old. On a slow link they always will.
+		for range 1 + mostRereads {
 			if err := s.readOnce(ctx, op, jobs); err != nil {
 				return err
 			}

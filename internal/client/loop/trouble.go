@@ -21,6 +21,9 @@ func HasMetTrouble(ctx context.Context) bool { return handlingOf(ctx).trouble(ni
 
 // trouble returns the cluster's trouble that may explain why a run has failed with cause, or nil.
 func (h *handling) trouble(cause error) error {
+	if owed := h.owed.Load(); owed != nil {
+		return *owed
+	}
 	began := h.started
 	if h.slot.wasQueued { // Its child may have started it before the loop called the handler.
 		began = h.claim.Arrived

@@ -35,6 +35,8 @@ type call struct {
 	sentOn *connection
 	// firstSentAt and sentAt are when it was first and last sent.
 	firstSentAt, sentAt time.Duration
+	// caller is the context that it was made with, or nil for the session's own calls.
+	caller context.Context
 	// orphan is set when nobody waits for the reply.
 	orphan bool
 	// delivers is set on a call of Take, and undelivered once that has won tuples which it may have to undo.
@@ -146,7 +148,7 @@ func (s *Session) begin(ctx context.Context, request *wire.Request, mayWait bool
 	if throttle != nil {
 		c.throttle, c.throttledAt = throttle, now()
 	}
-	c.onCutOff = s.cutOffNotifier(ctx)
+	c.caller, c.onCutOff = ctx, s.cutOffNotifier(ctx)
 	return c, nil
 }
 
@@ -318,7 +320,7 @@ func (s *Session) end(c *call, err error) {
 		go c.onEnd()
 	}
 	s.leaveThrottle(c.throttle)
-	c.onEnd, c.onCutOff, c.throttle = nil, nil, nil
+	c.onEnd, c.onCutOff, c.throttle, c.caller = nil, nil, nil, nil
 	s.outstanding--
 	s.signalIfSettled()
 }

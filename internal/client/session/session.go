@@ -146,13 +146,19 @@ func Dial(ctx context.Context, config Config) (*Session, error) {
 			s.addrs = append(s.addrs, addr)
 		}
 	}
+	dialing, dialed := context.WithCancel(context.Background())
+	stopAttending := s.attend(dialing)
 	conn, err := s.connectFirst(ctx)
+	if dialed(); err != nil {
+		stopAttending()
+	}
 	if errcode.Is(err, errcode.Unavailable) {
 		return nil, doubtfulError{err, slices.Concat(config.Addrs, config.spareAddrs)}
 	} else if err != nil {
 		return nil, err
 	}
 	s.life, s.stop = context.WithCancelCause(context.Background())
+	context.AfterFunc(s.life, stopAttending)
 	go s.run(s.life, conn)
 	return s, nil
 }

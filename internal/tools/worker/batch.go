@@ -73,6 +73,7 @@ func (w *worker) awaitBatch(ctx context.Context, c *child, jobs []batchJob) (*wo
 		m, err := c.receiveWithin(ctx, limit)
 		switch {
 		case errors.Is(err, errLate):
+			loop.InquireBeforeStop(ctx)
 			err = timeLimit(w.TimeLimit)
 		case err != nil:
 		case m.Type == "abort":

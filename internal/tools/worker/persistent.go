@@ -210,6 +210,7 @@ func (w *worker) awaitAnswer(ctx context.Context, s *slot, n int64) (*workmsg.Me
 		case errors.Is(err, errLate) && !limit.isUp():
 			continue
 		case errors.Is(err, errLate):
+			loop.InquireBeforeStop(ctx)
 			return nil, timeLimit(w.TimeLimit)
 		case err != nil:
 			return nil, err

@@ -92,7 +92,10 @@ func (w *worker) run(working context.Context) (made []shardline.Tuple, err error
 	if w.TimeLimit > 0 { // a burst of starts can take seconds, which are not the program's
 		limit := w.clock.countDown(w.TimeLimit)
 		go func() {
-			if limit.await(ctx) && isRunning() {
+			if !limit.await(ctx) || !isRunning() {
+				return
+			}
+			if loop.InquireBeforeStop(working); isRunning() {
 				cancel(timeLimit(w.TimeLimit))
 			}
 		}()

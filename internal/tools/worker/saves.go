@@ -135,6 +135,7 @@ func (r *running) flush(ctx context.Context, claim string) {
 		if file != nil {
 			file.AwaitCapture(ctx)
 		}
+		defer loop.NoteWait(handling)()
 		job.FlushForPut(ctx)
 	}
 }
@@ -173,6 +174,7 @@ func (w *worker) save(ctx context.Context, save gate.Save) error {
 		return err
 	case save.Wait:
 		defer run.NotePause(time.Now())
+		defer w.slots[save.Slot].inLoop.Load().NoteWait()()
 		return run.SaveAndWait(ctx, state)
 	default:
 		return run.Save(state)

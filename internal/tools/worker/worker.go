@@ -159,7 +159,7 @@ func Run(ctx context.Context, client *shardline.Client, c Config) (totals Totals
 	defer w.gate.Close()
 
 	c.Loop.Prepare, c.Loop.Handle, c.Loop.Observe = w.prepare, w.runProgram, w.observe
-	if c.Persistent {
+	if c.Loop.AskPrograms = w.gate.Inquire; c.Persistent {
 		c.Loop.Handle, c.Loop.Batches.Handle = w.runInChild, w.runBatchInChild
 	}
 	stopProgress := w.reportProgress()
@@ -207,6 +207,7 @@ func (w *worker) awaitVisible(ctx context.Context, q gate.Question) error {
 		c.awaitAnswersRead()
 	}
 	if inLoop := s.inLoop.Load(); inLoop != nil {
+		defer inLoop.NoteWait()()
 		return inLoop.AwaitVisible(ctx, q.Space, q.Patterns, q.Counting)
 	}
 	return nil

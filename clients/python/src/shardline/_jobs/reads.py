@@ -21,6 +21,8 @@ from . import kept, survey
 
 # Older reads are made again, so that a job starts before they are 2 s old.
 _FRESH_SECONDS = 1.5
+# An answer may come late, or age while another read waits. On a slow link they always will.
+_MOST_REREADS = 2
 _JOB_FIELD = 6
 
 Answer = Tuple | None | Literal[False]
@@ -81,20 +83,15 @@ class Reads:
     ) -> Steps[tuple[tuple[Tuple, ...], float]]:
         """Return a fresh match for every read, waiting as `read` does, and when they were read."""
         deadline = math.inf if timeout is None else time.monotonic() + timeout
-        if not is_fresh(read_at):
-            answers, read_at = (), time.monotonic()
-        found = yield from insist(
-            partial(self._read_missing, space, job, answers, deadline), deadline
-        )
-        if is_fresh(read_at):
-            return found, read_at
-        # The others aged while one waited. They are read again only once, or a slow link would
-        # never let the job start.
-        if len(found) > 1:
+        for _ in range(1 + _MOST_REREADS):
+            if not is_fresh(read_at):
+                answers, read_at = (), time.monotonic()
             found = yield from insist(
-                partial(self._read_missing, space, job, (), deadline), deadline
+                partial(self._read_missing, space, job, answers, deadline), deadline
             )
-        return found, time.monotonic()
+            if is_fresh(read_at):
+                break
+        return found, read_at
 
     def _read_missing(
         self, space: str, job: Tuple, answers: Sequence[Answer], deadline: float

@@ -52,6 +52,7 @@ class Call(Generic[T]):
     delivered: bool | None = None
 
     # The rest is the engine's.
+    started_at = 0.0
     deadline = math.inf
     sent = False
     resent = False

@@ -198,6 +198,9 @@ class Engine:
     def has_calls(self) -> bool:
         return bool(self._calls)
 
+    def open_calls(self) -> list[Call[Any]]:
+        return list(self._calls)
+
     @property
     def closed(self) -> bool:
         if not self.closing:
@@ -306,7 +309,7 @@ class Engine:
     # From a new call to the wire.
 
     def _start(self, call: Call[Any]) -> None:
-        self._calls[call] = None
+        self._calls[call], call.started_at = None, self.clock.now
         if call.timeout is not None:
             self._set_deadline(call, call.timeout)
         self._route(call)

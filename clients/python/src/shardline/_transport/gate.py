@@ -73,6 +73,18 @@ class Gate:
         with suppress(OSError):  # The worker is gone or stuck, and the call's own error says more.
             self._ask({"type": "trouble", "key": self._key, "error": str(trouble)}, _LEAST_SECONDS)
 
+    def attend(self) -> socket.socket | None:
+        """Return a connection on which the worker asks before it stops a run, unless it is gone."""
+        connection = socket.socket(socket.AF_UNIX)
+        try:
+            connection.settimeout(_LEAST_SECONDS)
+            connection.connect(self._address)
+            connection.sendall(msgpack.packb({"type": "attend", "key": self._key}))
+        except OSError:
+            connection.close()
+            return None
+        return connection
+
     def flush(self, claim: str, timeout: float | None) -> None:
         """Wait for the job's saves, since one that came after a put would keep its value."""
         limit = (

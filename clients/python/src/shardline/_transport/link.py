@@ -34,6 +34,7 @@ from .engine import SETTLE_SECONDS, Engine
 from .fork import no_fork
 from .gate import Gate
 from .holdings import Fate
+from .inquiries import Attendant
 from .stream import Stream
 
 _READ_BYTES = 1 << 16
@@ -103,6 +104,10 @@ class Link:
         self._poll = select.poll()
         self._poll.register(self._wake_reader, select.POLLIN)
         self._socket: socket.socket | None = None
+        self._attendant: Attendant | None = None
+        if self._gate is not None and (attending := self._gate.attend()):
+            self._attendant = Attendant(attending, self._engine, self._is_elsewhere)
+            self._poll.register(attending, select.POLLIN)
         self._would_block: tuple[type[OSError], ...] = (BlockingIOError,)
         if target.ca:
             import ssl
@@ -204,7 +209,8 @@ class Link:
         """In a forked child: close its copies of the sockets, and say nothing on them."""
         dialers = self._dialer, self._trial_dialer, self._toward_dialer
         dialing = [dialer.socket for dialer in dialers if dialer is not None]
-        for sock in (self._socket, *dialing, self._wake_reader, self._wake_writer):
+        attending = self._attendant.socket if self._attendant else None
+        for sock in (self._socket, *dialing, attending, self._wake_reader, self._wake_writer):
             if sock is not None:
                 sock.close()
         self._dialer.left_open.close_all()
@@ -258,6 +264,9 @@ class Link:
         for fd, event in events:
             if fd == self._wake_reader.fileno():
                 self._wake_reader.recv(_READ_BYTES)
+            elif self._attendant is not None and fd == self._attendant.socket.fileno():
+                if not self._attendant.receive():
+                    self._poll.unregister(fd)
             elif event != select.POLLOUT:
                 self._receive()
         self._drain()
