@@ -10,4 +10,4 @@
 
 **Tests.** `gateway.TestSlowClientsHoldUpNoOthers` and `gateway.TestNoClientCountsAsSlowWhileTheNodeHoldsFramesBack`.
 
-**Cost.** A client shows that it is slow only with its first piece, so those 100 take 10 s. The states of clients behind one shared slow uplink grow together, as in 0.6.
+**Cost.** A client shows that it is slow only with its first piece, so a crowd needs some seconds to begin. Those 100 take 10 s, and 14 s at a node of 256 MiB. With 1 Mbit/s and 1 MB each, 600 take 15 s where the links allow 8. The states of clients behind one shared slow uplink grow together, as in 0.6.

@@ -10,4 +10,4 @@
 
 **Test.** `gateway.TestTheNodesOwnStallsDoNotShrinkTheWindow`.
 
-**Cost.** A gateway whose loop takes over 60 ms for a turn shrinks its window later.
+**Cost.** A gateway whose loop takes over 60 ms for a turn shrinks its window later. That wave takes 15 to 17 s, against 10 to 13 s in 0.6.
