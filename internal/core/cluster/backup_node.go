@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -19,8 +20,15 @@ func (n backupNode) Catalog() *catalog.State { return n.state }
 func (n backupNode) AddrOf(id NodeID) string { return n.addrOf(id) }
 func (n backupNode) IsDown(id NodeID) bool   { return n.peers.IsDown(id) }
 
+func (n backupNode) IsUnsettled() bool { return n.me.Copy != nil }
+
 func (n backupNode) Branch() (id uint64, ancestors []uint64) {
-	return n.me.BranchID(), n.me.OwnBranch().Ancestors
+	b := n.me.OwnBranch()
+	// A restored folder founds a branch at its first start, while its catalog is still new. No cluster has run before that one.
+	if _, isRestored := n.View().Setting(admin.OriginsKey); isRestored && b.Version == 1 && len(b.Ancestors) == 1 {
+		return b.ID, nil
+	}
+	return b.ID, b.Ancestors
 }
 
 func (n backupNode) PrepareCut(done func(error)) (*consensus.Cut, error) {

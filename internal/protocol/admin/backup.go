@@ -48,6 +48,7 @@ type Backups struct {
 	Origins []string `json:"origins,omitempty"`
 	// LastSpaces has the highest space ID that each origin had given out at the instant of its backup. Release 0.6 noted none.
 	LastSpaces map[string]uint64 `json:"last_spaces,omitempty"`
+	Lineage
 }
 
 // BackupReader describes the program that takes a backup.
@@ -71,13 +72,22 @@ type Backup struct {
 	Lineage
 }
 
-// Lineage tells a cluster from those that run on copies of its folders, from cluster version 7 on.
+// Lineage tells a cluster from those that run on copies of its folders. Nodes of release 0.6 give none.
 type Lineage struct {
 	Branch string `json:"branch,omitempty"`
 	// Ancestors are the branches that it has gone on from.
 	Ancestors []string `json:"ancestors,omitempty"`
 	// Recovery rises with each recovery.
 	Recovery uint64 `json:"recovery,omitempty"`
+}
+
+// MayDifferFrom reports whether the cluster may have another history than the branch that a file has recorded.
+// Release 0.6 recorded none, and only a cluster that was never copied, moved or recovered is sure to be that one.
+func (l Lineage) MayDifferFrom(branch string) bool {
+	if branch == "" {
+		return len(l.Ancestors) > 0
+	}
+	return l.Branch != "" && l.Branch != branch
 }
 
 // BackupsQuestion is the body of GetBackups.

@@ -49,9 +49,11 @@ func (t *Taker) Repeat(ctx context.Context, dir string, every time.Duration, sto
 }
 
 // isFinal reports whether only a person can mend err, so that the command must end for them to learn of it.
+// A session that has met another cluster at its addresses calls every request invalid.
 func isFinal(err error) bool {
 	_, isRefusal := errors.AsType[refusal](err)
-	return isRefusal || errcode.Is(err, errcode.Version) || errcode.Is(err, errcode.Unauthorized) || errcode.Is(err, errcode.Forbidden)
+	return isRefusal || slices.ContainsFunc([]errcode.Code{errcode.Version, errcode.Unauthorized, errcode.Forbidden, errcode.Invalid},
+		func(code errcode.Code) bool { return errcode.Is(err, code) })
 }
 
 // Abandoned is the error of continuous backups that have ended while the cluster's drains wait for them.
@@ -111,7 +113,11 @@ func (t *Taker) markBegun(ctx context.Context, h *history) (number uint64, err e
 			mark.Folder, mark.Since = folder, time.Now().UTC()
 		}
 		// A recovery may have taken the mark back, and drains wait for a number above the one that they have read.
-		mark.Begun, mark.Supports = max(mark.Begun, t.begun)+1, wire.LatestVersion
+		mark.Begun = max(mark.Begun, t.begun) + 1
+		// An older program holds the version until this one has stored an instant, and so can go on if this one is refused.
+		if isFirst || t.Cluster.ClusterVersion() >= wire.LatestVersion {
+			mark.Supports = wire.LatestVersion
+		}
 		if mark.Every, number = t.every, mark.Begun; isFirst || t.ownMark != nil {
 			t.ownMark = new(*mark)
 		}
@@ -145,6 +151,9 @@ func (t *Taker) markStored(ctx context.Context, number uint64, m *Manifest) erro
 		// If a recovery has taken this number back, drains would take the backup for one that began after their takes.
 		if number <= mark.Begun && (number > mark.Stored || !mark.IsContinuous()) {
 			mark.Taken, mark.Stored = m.Taken, max(mark.Stored, number)
+			if mark.IsContinuous() {
+				mark.Supports = wire.LatestVersion
+			}
 		}
 		return nil
 	})

@@ -32,7 +32,7 @@ func readMark(t *testing.T, cluster backup.Caller) (mark admin.BackupMark) {
 func TestContinuousBackupsEndAtARefusalThatWillStay(t *testing.T) {
 	t.Parallel()
 	cluster, dir := clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 1}), t.TempDir()
-	for _, code := range []errcode.Code{errcode.Version, errcode.Unauthorized} {
+	for _, code := range []errcode.Code{errcode.Version, errcode.Unauthorized, errcode.Invalid} {
 		taker, hasWorked := newTaker(t, cluster.Addrs()...), false
 		taker.Warn = func(err error) { t.Fatal(err) }
 		taker.Cluster = meddler{taker.Cluster, func(string, *wire.Reply) error {

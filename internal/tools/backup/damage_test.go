@@ -229,6 +229,21 @@ func TestAWrongClockNeitherPrunesNorMisdates(t *testing.T) {
 	require.WithinDuration(t, time.Now(), m.Taken, time.Hour, "a misdated instant does not date the next")
 }
 
+func TestARebuiltIndexDoesNotEndWithAnInstantThatRelease06Misdated(t *testing.T) {
+	t.Parallel()
+	cluster, dir := clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 1}), t.TempDir()
+	misdating := newTaker(t, cluster.Addrs()...)
+	changeBegun(misdating, func(begun *admin.Backup) {
+		ahead := time.Now().Add(48 * time.Hour)
+		begun.Catalog.ClusterVersion, begun.Clocks = wire.Version6, []time.Time{ahead, ahead}
+	})
+	add(t, misdating, dir)
+	scores := writeScores(t, connect(t, cluster), 100)
+	add(t, newTaker(t, cluster.Addrs()...), dir)
+	require.NoError(t, os.Remove(filepath.Join(dir, "backup.json")))
+	requireScores(t, restore(t, dir, 1), scores)
+}
+
 func TestARunningCommandFollowsOnlyARecovery(t *testing.T) {
 	t.Parallel()
 	cluster, dir := clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 1}), t.TempDir()

@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/tools/storage"
 )
 
@@ -148,10 +149,16 @@ func (h *history) checkCluster(cluster string) error {
 // its own cluster before and after a recovery follows it into the new branch.
 func (h *history) checkBranch(now, before admin.Lineage) error {
 	wasRecovered := before.Branch == h.Branch && slices.Contains(now.Ancestors, h.Branch) && now.Recovery > before.Recovery
-	if h.Branch != "" && h.Branch != now.Branch && !wasRecovered {
+	// A node of release 0.6 names no branch, and cannot belong to one that has reached version 7.
+	isOlder := now.Branch == "" && h.Branch != "" && (h.last == nil || h.last.Catalog.ClusterVersion >= wire.Version7)
+	switch {
+	case len(h.Instants) == 0, wasRecovered, !isOlder && !now.MayDifferFrom(h.Branch):
+		return nil
+	case h.Branch == "":
+		return errTaken(h.dir, "has backups by release 0.6, which may be those of another branch of this cluster, since that has been copied, moved or recovered")
+	default:
 		return errTaken(h.dir, "has the backups of another branch of this cluster, which has been copied, moved or recovered")
 	}
-	return nil
 }
 
 // writeIndex may have taken effect after an error too.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -33,7 +34,7 @@ type Instant struct {
 
 type index struct {
 	Cluster string `json:"cluster"`
-	// Branch is empty until the cluster has version 7.
+	// Branch is empty if release 0.6 has written the index, or only its nodes have begun backups.
 	Branch string `json:"branch,omitempty"`
 	// Instants has the oldest first.
 	Instants []Instant `json:"instants"`
@@ -135,7 +136,10 @@ func rebuildIndex(ctx context.Context, dir string, folders []string) (found inde
 		return found, err
 	}
 	manifests = slices.DeleteFunc(manifests, func(m *Manifest) bool { return m == nil })
-	slices.SortStableFunc(manifests, func(a, b *Manifest) int { return a.Taken.Compare(b.Taken) })
+	// Release 0.6 may have dated an instant far ahead, but a cluster's version never falls.
+	slices.SortStableFunc(manifests, func(a, b *Manifest) int {
+		return cmp.Or(cmp.Compare(a.Catalog.ClusterVersion, b.Catalog.ClusterVersion), a.Taken.Compare(b.Taken))
+	})
 	var before files
 	for _, m := range manifests {
 		instant := Instant{Name: m.Shards[0].Instant, Taken: m.Taken}

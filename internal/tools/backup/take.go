@@ -108,7 +108,7 @@ func (t *Taker) try(ctx context.Context, h *history) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Manifest{Taken: instant.Taken, Catalog: begun.Catalog, Cut: begun.Cut, Branch: begun.Branch, HasEarlier: len(h.Instants) > 0}
+	m := &Manifest{Taken: instant.Taken, Catalog: begun.Catalog, Cut: begun.Cut, Branch: cmp.Or(begun.Branch, h.Branch), HasEarlier: len(h.Instants) > 0}
 	m.Shards, err = t.copyShards(ctx, h, instant.Name, begun.Pin)
 	unpin()
 	if keeping.Wait(); err == nil {

@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"bufio"
 	"fmt"
 	"os"
 	"os/exec"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/tools/localcluster"
 	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
@@ -44,6 +47,14 @@ func TestAnSDFileWithGapsThatRelease06HasLoadedIsNotLoadedAgain(t *testing.T) {
 
 	f.mustRun(present, "load", save("other.sdf", "\n", 60, 70), "--as", "dock")
 	require.Equal(t, "1\n", f.mustRun(present, "count", `("dock", ?string, "m60")`), "a new file is put right")
+
+	f.mustRun(present, "load", save("gaps.sdf", "\n", 0, 55), "--as", "dock")
+	f.requireRefusal("loaded twice", present, "load", save("gaps.sdf", "\n", 50, 55), "--as", "dock")
+	f.mustRun(released, "load", save("batch.sdf", "\n", 1000, 2000), "--as", "dock")
+	f.requireRefusal("loaded twice", present, "load", save("batch.sdf", "\n", 1999, 2100), "--as", "dock")
+	f.mustRun(present, "load", save("batch.sdf", "\n", 2000, 2100), "--as", "dock")
+	require.Equal(t, "1\n", f.mustRun(present, "count", `("dock", ?string, "m2000")`), "so is a new batch")
+	require.Equal(t, "1175\n", f.mustRun(present, "count", jobs))
 }
 
 func TestRelease06RefusesAFolderWhosePartsItCannotSee(t *testing.T) {
@@ -74,4 +85,56 @@ func TestRelease06RefusesAFolderWhosePartsItCannotSee(t *testing.T) {
 	f.requireRefusal("need release 0.7", released, drain...)
 	f.mustRun(present, drain...)
 	require.True(t, strings.HasPrefix(f.mustRun(released, drain...), "wrote 0 tuples"))
+}
+
+func TestARehearsalCannotTakeOverAHistoryOfRelease06(t *testing.T) {
+	t.Parallel()
+	released, present, history := build(t, release06.source(t), "./cmd/shardline"), clustertest.Binary(t), t.TempDir()
+	start := func(options localcluster.Options) *fleet {
+		f := newFleet(t, options.Binary)
+		f.Cluster = clustertest.Start(t, options)
+		return f
+	}
+	repeat := func(f *fleet, program string) {
+		command := exec.CommandContext(t.Context(), program, "backup", history, "--every", "1h", "--addr", f.Addrs()[0])
+		output, err := command.StdoutPipe()
+		require.NoError(t, err)
+		require.NoError(t, command.Start())
+		line, _ := bufio.NewReader(output).ReadString('\n')
+		require.Contains(t, line, "is a whole backup")
+		require.NoError(t, command.Process.Kill())
+		require.Error(t, command.Wait())
+	}
+	awaitVersion7 := func(f *fleet) {
+		require.Eventually(t, func() bool { return dial(t, f.Addrs()[0]).ClusterVersion() == wire.Version7 }, maxWait, poll)
+	}
+	options := localcluster.Options{Binary: released, Dir: t.TempDir(), Nodes: 1, Shards: 1}
+	site, first := start(options), t.TempDir()
+	site.mustRun(released, "backup", first)
+	site.Stop()
+	options.Dir = t.TempDir() // A site that has been restored is no copy.
+	site.mustRun(released, "restore", first, "--data", options.DataDir(0))
+	site = start(options)
+	repeat(site, released)
+	site.Stop()
+	options.Binary = present
+	copied := options
+	copied.Dir, copied.Args = t.TempDir(), []string{"--memory-dir", t.TempDir()}
+	require.NoError(t, os.CopyFS(copied.DataDir(0), os.DirFS(options.DataDir(0))))
+
+	rehearsal := start(copied)
+	rehearsal.requireRefusal("another branch", present, "backup", history)
+	rehearsal.requireRefusal("another branch", present, "backup", history, "--every", "1h")
+	var backups admin.Backups
+	require.NoError(t, dial(t, rehearsal.Addrs()[0]).Admin(t.Context(), admin.GetBackups, struct{}{}, &backups))
+	require.Zero(t, backups.Supports, "a command that was refused leaves the version to the old one")
+	rehearsal.mustRun(present, "backup", "--stop")
+	awaitVersion7(rehearsal)
+	rehearsal.requireRefusal("another branch", present, "backup", history)
+
+	site = start(options)
+	site.mustRun(present, "backup", history)
+	repeat(site, present)
+	awaitVersion7(site)
+	site.mustRun(present, "backup", history)
 }

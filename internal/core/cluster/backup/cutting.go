@@ -108,9 +108,7 @@ func (k *cutting) capture() {
 	if !slices.Contains(k.nodes, k.s.node.Self()) {
 		k.backup.Clocks = append(k.backup.Clocks, k.s.env.Wall().UTC())
 	}
-	if k.backup.Catalog.ClusterVersion >= wire.Version7 {
-		k.backup.Lineage = k.lineage()
-	}
+	k.backup.Lineage = k.s.lineage()
 	arrive := k.after(2, func() { k.finish(json.Marshal(k.backup)) })
 	k.round(stepCapture, nil, arrive)
 	k.readCatalog(func(catalog admin.BackupCatalog) {
@@ -122,9 +120,9 @@ func (k *cutting) capture() {
 	})
 }
 
-func (k *cutting) lineage() admin.Lineage {
-	branch, ancestors := k.s.node.Branch()
-	lineage := admin.Lineage{Branch: catalog.ClusterName(branch), Recovery: catalog.Base(k.s.node.Catalog().Version)}
+func (s *Service) lineage() admin.Lineage {
+	branch, ancestors := s.node.Branch()
+	lineage := admin.Lineage{Branch: catalog.ClusterName(branch), Recovery: catalog.Base(s.node.Catalog().Version)}
 	for _, ancestor := range ancestors {
 		lineage.Ancestors = append(lineage.Ancestors, catalog.ClusterName(ancestor))
 	}

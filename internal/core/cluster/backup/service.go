@@ -39,6 +39,8 @@ type Node interface {
 	View() *topology.View
 	// Branch returns the ID of the node's branch, and those of its ancestors.
 	Branch() (id uint64, ancestors []uint64)
+	// IsUnsettled reports whether the node's folder may be a copy, whose branch is yet to be decided.
+	IsUnsettled() bool
 	// Sync calls done once View is at least as new as the catalog was at this call.
 	Sync(done func(error))
 	Leader(shard uint32) (consensus.NodeID, bool)
@@ -95,6 +97,8 @@ func (s *Service) Command(command string, body []byte, done func(reply []byte, e
 		done(nil, errcode.New(errcode.Overloaded, "too many commands of backups are in progress on this node"))
 	case len(body) > 0 && json.Unmarshal(body, &fields) != nil || len(fields.Holders) > limits.Shards:
 		done(nil, errcode.New(errcode.Invalid, "the body of %s is malformed", command))
+	case s.node.IsUnsettled() && (fields.Fresh || command == admin.BeginBackup):
+		done(nil, errcode.New(errcode.Unavailable, "this node's folder may be a copy, and it has yet to learn its branch"))
 	case command == admin.GetBackups:
 		s.describe(fields.Fresh, done)
 	case command == admin.BeginBackup:
@@ -120,7 +124,9 @@ func (s *Service) describe(isFresh bool, done func(reply []byte, err error)) {
 			done(nil, err)
 			return
 		}
-		done(json.Marshal(s.node.View().Backups()))
+		backups := s.node.View().Backups()
+		backups.Lineage = s.lineage()
+		done(json.Marshal(backups))
 	}
 	if isFresh || s.node.View().Backups().IsContinuous() {
 		s.node.Sync(reply)
