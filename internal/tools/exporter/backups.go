@@ -50,16 +50,40 @@ func (e Export) Cluster(ctx context.Context) (string, error) {
 	return status.Cluster, err
 }
 
-func (d *drain) askBackups(ctx context.Context) error {
+// errNewBranch stops a running drain, which is then checked as one that is run again.
+var errNewBranch = errcode.New(errcode.Unavailable, "the cluster has been copied, moved or recovered during the drain")
+
+// askCluster renews d.backups, and leaves the state alone.
+func (d *drain) askCluster(ctx context.Context) error {
 	if d.Space.Session.ClusterVersion() < wire.Version6 {
 		return nil
 	}
 	var backups admin.Backups
-	err := d.ask(ctx, admin.GetBackups, admin.BackupsQuestion{Fresh: true}, &backups)
+	if err := d.ask(ctx, admin.GetBackups, admin.BackupsQuestion{Fresh: true}, &backups); err != nil {
+		return err
+	}
+	if d.backups.Branch != "" && backups.MayDifferFrom(d.backups.Branch) {
+		return errNewBranch
+	}
+	d.backups = backups
+	return nil
+}
+
+func (d *drain) askBackups(ctx context.Context) error {
+	err := d.askCluster(ctx)
 	if err == nil {
-		d.backups, d.state.Waits = backups, backups.IsContinuous()
+		d.state.Waits = d.backups.IsContinuous()
 	}
 	return err
+}
+
+// isWhereSaved reports whether this is the cluster in which a state was saved, and the same branch of it.
+func (d *drain) isWhereSaved(ctx context.Context, cluster string, state *drainState) (bool, error) {
+	if state.Cluster != cluster {
+		return false, nil
+	}
+	err := d.askCluster(ctx)
+	return err == nil && !d.backups.MayDifferFrom(state.Branch), err
 }
 
 // hold is a drain's wait for a backup.
@@ -109,13 +133,13 @@ func (d *drain) awaitBackup(ctx context.Context) error {
 	}
 }
 
-// continuesInRestored reports whether another cluster is a restored one that has every saved take of the drain.
-func (d *drain) continuesInRestored(ctx context.Context) (bool, error) {
+// continuesIn reports whether a restored cluster, or another branch of the drain's own, has every saved take of the drain.
+func (d *drain) continuesIn(ctx context.Context, cluster string) (bool, error) {
 	if d.state.Salvaged {
 		return false, nil
 	}
 	if d.state.hasOnlyHeldTakes() { // The latest backup may be from before its first take.
-		if err := d.askBackups(ctx); err != nil || slices.Contains(d.backups.Origins, d.state.Cluster) {
+		if err := d.askBackups(ctx); err != nil || cluster == d.state.Cluster || slices.Contains(d.backups.Origins, d.state.Cluster) {
 			return err == nil, err
 		}
 	}

@@ -126,8 +126,11 @@ type bucketFolder struct {
 func (f *bucketFolder) close()              {}
 func (f *bucketFolder) hasUnfinished() bool { return len(f.record.drains()) > f.open }
 
-func (f *bucketFolder) lastPart(space uint64) (*drainState, string, error) {
-	return f.record.Last[space], f.Path + recordName, nil
+func (f *bucketFolder) lastParts(space uint64) (map[string]*drainState, error) {
+	if last := f.record.Last[space]; last != nil {
+		return map[string]*drainState{f.Path + recordName: last}, nil
+	}
+	return nil, nil
 }
 
 func (f *bucketFolder) read(ctx context.Context) (err error) {

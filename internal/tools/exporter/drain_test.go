@@ -30,7 +30,11 @@ type bench struct {
 }
 
 func newBench(t *testing.T) bench {
-	s, err := session.Dial(t.Context(), session.Config{Addrs: clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 16}).Addrs()})
+	return benchIn(t, clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 16}))
+}
+
+func benchIn(t *testing.T, cluster *localcluster.Cluster) bench {
+	s, err := session.Dial(t.Context(), session.Config{Addrs: cluster.Addrs()})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = s.Close() })
 	space := bulk.Space{Session: s, MaxWait: time.Minute}

@@ -51,6 +51,8 @@ type drainState struct {
 	Before []savedTakes `json:"before,omitempty"`
 	// Origins are the clusters from which Cluster was restored.
 	Origins []string `json:"origins,omitempty"`
+	// Branch tells Cluster from those that run on copies of its folders. Releases before 0.7 wrote none.
+	Branch string `json:"branch,omitempty"`
 	// Returning is set if the present take may have been put back, and Forgets once a run may have written tuples that had a priority.
 	// Later runs keep to both, whatever their options.
 	Returning bool `json:"returning,omitempty"`
@@ -290,11 +292,17 @@ func (d *drain) checkOrigin(ctx context.Context, cluster string) error {
 	sameCluster, sameSpace := cluster == d.state.Cluster, d.Space.ID == d.state.Space
 	switch {
 	case sameCluster && sameSpace:
-		return nil
+		if isSame, err := d.isWhereSaved(ctx, cluster, &d.state); isSame || err != nil {
+			return err
+		}
+		// Its unsaved rows are not forgotten, since a recovery may have left no other copy of them.
+		if continues, err := d.continuesIn(ctx, cluster); continues || err != nil {
+			return err
+		}
 	case sameCluster:
 		return d.checkOtherSpace(ctx)
 	case sameSpace:
-		if continues, err := d.continuesInRestored(ctx); err != nil {
+		if continues, err := d.continuesIn(ctx, cluster); err != nil {
 			return err
 		} else if continues {
 			return d.to.forgetUnsaved()
@@ -310,7 +318,7 @@ func (d *drain) checkOrigin(ctx context.Context, cluster string) error {
 			return d.to.forgetUnsaved()
 		}
 	}
-	return fmt.Errorf("%s holds an unfinished drain of another cluster, or this one comes from a backup that is older than the file's rows; "+
+	return fmt.Errorf("%s holds an unfinished drain of another cluster, or this one comes from a copy, a recovery or a backup that is older than the file's rows; "+
 		"finish it in the cluster that it began in, or, if that is gone, add --salvage", d.path)
 }
 

@@ -41,7 +41,7 @@ func (e Export) Drain(ctx context.Context, path, cluster string) (uint64, error)
 		return 0, err
 	}
 	defer d.close()
-	if err := d.checkLastDrain(ctx, cluster); err != nil {
+	if err := d.checkLastDrains(ctx, cluster); err != nil {
 		return 0, err
 	}
 	return d.complete(ctx, cluster)

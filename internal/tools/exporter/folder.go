@@ -46,8 +46,8 @@ type Folder struct {
 type partFolder interface {
 	// hasUnfinished reports whether a part has been begun, and is neither open nor visible.
 	hasUnfinished() bool
-	// lastPart returns the final state of the last part from a space, or nil, and the file that keeps it.
-	lastPart(space uint64) (last *drainState, path string, err error)
+	// lastParts returns the final state of the last part from a space by the file that keeps it. In a sticky folder each user has one.
+	lastParts(space uint64) (map[string]*drainState, error)
 	// openPart opens the oldest unfinished part, or else a new one.
 	openPart(ctx context.Context, e Export) (openPart, error)
 	// salvagePart ends the oldest unfinished part with no cluster.
@@ -119,7 +119,7 @@ func (e Export) drainToFolder(ctx context.Context, f Folder, cluster string) (ui
 		return 0, err
 	}
 	defer parts.close()
-	if err := e.checkLastPart(ctx, parts, cluster); err != nil {
+	if err := (&drain{Export: e}).checkLastParts(ctx, parts, cluster); err != nil {
 		if parts.hasUnfinished() {
 			err = fmt.Errorf("%w\nthe folder also has an unfinished drain; if its cluster is gone for good, add --salvage", err)
 		}

@@ -4,6 +4,7 @@ package exporter
 // one refuses a cluster that would give those rows again, and an export refuses to replace them.
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -38,25 +39,27 @@ func (d *fileDrain) keepAsLast() error {
 	case d.state.Tuples == 0:
 		return nil
 	case d.isPart():
-		return writeState(lastPartPath(filepath.Dir(d.path), d.state.Space), d.saved)
+		return changeShared(lastPartPath(filepath.Dir(d.path), d.state.Space), func(path string) error { return writeState(path, d.saved) })
 	case d.isParquet():
 		return nil
 	}
-	var last []drainState
-	if err := readState(lastDrainsPath(d.path), &last); err != nil {
-		return err
-	}
-	last = slices.DeleteFunc(last, func(s drainState) bool { // This cluster has made the takes of its origins' states.
-		return s.Space == d.state.Space && (s.Cluster == d.state.Cluster || slices.Contains(d.state.Origins, s.Cluster))
+	return changeShared(lastDrainsPath(d.path), func(path string) error {
+		var last []drainState
+		if err := readState(path, &last); err != nil {
+			return err
+		}
+		last = slices.DeleteFunc(last, func(s drainState) bool { // This cluster has made the takes of its origins' states.
+			return s.Space == d.state.Space && (s.Cluster == d.state.Cluster || slices.Contains(d.state.Origins, s.Cluster))
+		})
+		text, _ := json.Marshal(append(last, d.state)) // It is plain data.
+		return writeState(path, text)
 	})
-	text, _ := json.Marshal(append(last, d.state)) // It is plain data.
-	return writeState(lastDrainsPath(d.path), text)
 }
 
-// readState leaves state as it is if there is no such file.
+// readState leaves state as it is if there is no such file, or an emptied one.
 func readState(path string, state any) error {
 	saved, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(saved) == 0 {
 		return nil
 	} else if err != nil {
 		return err
@@ -67,45 +70,61 @@ func readState(path string, state any) error {
 	return nil
 }
 
-func (f *diskFolder) lastPart(space uint64) (last *drainState, path string, err error) {
-	path = lastPartPath(f.Path, space)
-	err = readState(path, &last)
-	return last, path, err
+func (f *diskFolder) lastParts(space uint64) (map[string]*drainState, error) {
+	parts := map[string]*drainState{}
+	for _, path := range sharedFiles(lastPartPath(f.Path, space)) {
+		parts[path] = new(drainState)
+		if err := readState(path, parts[path]); err != nil {
+			return nil, err
+		}
+	}
+	return parts, nil
 }
 
-// checkLastPart refuses a cluster that has not made the takes of the folder's last part, and so may still have its tuples.
-func (e Export) checkLastPart(ctx context.Context, parts partFolder, cluster string) error {
-	last, path, err := parts.lastPart(e.Space.ID)
-	if err != nil || last == nil || last.Cluster == cluster {
-		return err
-	}
-	if known, err := (&drain{Export: e, state: *last}).continuesInRestored(ctx); known || err != nil {
-		return err
-	}
-	return fmt.Errorf("the rows in %s/ are from another cluster, or this one comes from an older backup, and would give some of them again; "+
-		"name another folder, or remove %s to mix the rows of both", storage.Dir(path), path)
-}
-
-// checkLastDrain does the same for a text file. That may also collect the rows of clusters which have no origin in common.
-func (d *fileDrain) checkLastDrain(ctx context.Context, cluster string) error {
-	path := lastDrainsPath(d.path)
-	if d.isParquet() || !exists(path) {
-		return nil
-	}
-	if d.file.length == 0 && !d.resumed { // The rows are no longer here.
-		return os.Remove(path)
-	}
-	var all []drainState
-	err := readState(path, &all)
-	for _, last := range all {
-		if err == nil && last.Space == d.Space.ID && last.Cluster != cluster {
-			err = d.checkEarlierDrain(ctx, cluster, last)
+// checkLastParts refuses a cluster that has not made the takes of the folder's last part, and so may still have its tuples.
+func (d *drain) checkLastParts(ctx context.Context, parts partFolder, cluster string) error {
+	lasts, err := parts.lastParts(d.Space.ID)
+	for path, last := range lasts {
+		known, err := d.isWhereSaved(ctx, cluster, last)
+		if !known && err == nil {
+			known, err = (&drain{Export: d.Export, state: *last}).continuesIn(ctx, cluster)
+		}
+		if !known {
+			return cmp.Or(err, fmt.Errorf("the rows in %s/ are from another cluster, or this one comes from an older backup, copy or recovery, "+
+				"and would give some of them again; name another folder, or remove %s to mix the rows of both", storage.Dir(path), path))
 		}
 	}
 	return err
 }
 
-func (d *fileDrain) checkEarlierDrain(ctx context.Context, cluster string, last drainState) error {
+// checkLastDrains does the same for a text file. That may also collect the rows of clusters which have no origin in common.
+func (d *fileDrain) checkLastDrains(ctx context.Context, cluster string) error {
+	if d.isParquet() {
+		return nil
+	}
+	if d.file.length == 0 && !d.resumed { // The rows are no longer here.
+		forgetShared(lastDrainsPath(d.path))
+		return nil
+	}
+	for _, path := range sharedFiles(lastDrainsPath(d.path)) {
+		var all []drainState
+		err := readState(path, &all)
+		for _, last := range all {
+			if err == nil && last.Space == d.Space.ID {
+				err = d.checkEarlierDrain(ctx, cluster, last, path)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *fileDrain) checkEarlierDrain(ctx context.Context, cluster string, last drainState, path string) error {
+	if isSame, err := d.isWhereSaved(ctx, cluster, &last); isSame || err != nil {
+		return err
+	}
 	earlier := &drain{Export: d.Export, state: last}
 	if err := earlier.askBackups(ctx); err != nil {
 		return err
@@ -114,11 +133,11 @@ func (d *fileDrain) checkEarlierDrain(ctx context.Context, cluster string, last 
 	if !isShared(last.Cluster) && !slices.ContainsFunc(last.Origins, isShared) {
 		return nil
 	}
-	if known, err := earlier.continuesInRestored(ctx); known || err != nil {
+	if known, err := earlier.continuesIn(ctx, cluster); known || err != nil {
 		return err
 	}
-	return fmt.Errorf("this cluster comes from a backup that is older than the rows in %s, and would give some of them again; "+
-		"name another file, or remove %s to mix the rows of both", d.path, lastDrainsPath(d.path))
+	return fmt.Errorf("this cluster comes from a copy, a recovery or a backup that is older than the rows in %s, and would give some of them again; "+
+		"name another file, or remove %s to mix the rows of both", d.path, path)
 }
 
 // checkReplaceable refuses a file that may be the only copy of a drain's rows.
@@ -131,12 +150,12 @@ func checkReplaceable(ctx context.Context, path string) error {
 		last := lastDrainsPath(drainPath(path))
 		info, err := os.Stat(path)
 		if errors.Is(err, fs.ErrNotExist) || err == nil && info.Mode().IsRegular() && info.Size() == 0 {
-			_ = os.Remove(last) // It is about rows that are no longer here, and there is seldom one.
+			forgetShared(last) // It is about rows that are no longer here, and there is seldom one.
 			return nil
 		} else if err != nil || !info.Mode().IsRegular() || openedAs(path) != nil {
 			return err
 		}
-		isDrained = exists(last)
+		isDrained = len(sharedFiles(last)) > 0
 	} else if !strings.HasSuffix(path, ".parquet") {
 		return nil
 	}

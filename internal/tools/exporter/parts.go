@@ -105,7 +105,7 @@ func (r *partRun) open() (openPart, error) {
 // fill makes a part's takes. A follower that moves values ends it once it is due.
 func (r *partRun) fill(d *drain, isDue func() bool) {
 	// A bucket has no lock, so another cluster's drain may have written a part meanwhile.
-	if d.ending = r.checkLastPart(r.draining, r.parts, r.cluster); d.ending != nil {
+	if d.ending = d.checkLastParts(r.draining, r.parts, r.cluster); d.ending != nil {
 		return
 	}
 	// A part takes no more once it is converted, or if its space has been emptied since.

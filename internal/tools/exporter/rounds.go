@@ -64,7 +64,8 @@ func (d *drain) run(ctx context.Context) error {
 	if d.resumed && d.state.Rounds == nil { // Releases before 0.7 had one round at a time.
 		d.state.Rounds = []round{{Bag: d.state.Bag, First: d.state.Acknowledged, End: d.state.End}}
 	}
-	d.state.Origins, d.state.Returned = d.backups.Origins, false // the new rounds show whether priorities are still there
+	d.state.Origins, d.state.Branch = d.backups.Origins, d.backups.Branch
+	d.state.Returned = false // the new rounds show whether priorities are still there
 	var write func(batch []byte) error
 	for bags := d.bags(); len(bags) > 0; {
 		if d.isReplay = d.state.roundsFrom(d.state.Take) != nil; !d.isReplay {
