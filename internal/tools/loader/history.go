@@ -31,6 +31,8 @@ type history struct {
 	text, values sketch
 	newFrom      uint64
 	newRows      rowList
+	// otherRows are the new rows in the other reading of a file that has two.
+	otherRows rowList
 	// head is the sketch of the values of all the rows.
 	head sketch
 	// last is the last row's values.

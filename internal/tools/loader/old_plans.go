@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+
+	"github.com/shardline/shardline/internal/tools/tabular"
 )
 
 // checkOldPlans refuses a file that may have, after its first known rows, those of a plan of a release before 0.3.
@@ -41,37 +43,56 @@ func (h *history) mayRespell(p *plan) bool {
 // hasRawHeaders reports whether a release before 0.7 has written the plan's rows. Those left the headers of molecules as they were.
 func (p *plan) hasRawHeaders() bool { return p.Hashes == "" && !p.isAlias() }
 
-// surveyAsLoaded is surveyRows, but leaves the headers of molecules as they are if an earlier load has the file's rows that way.
-// Otherwise that load's rows would look new, and an interrupted one could not be completed.
+// hasTwoReadings reports whether earlier loads may have the file's molecules with their headers as they are, or put right.
+func (f *file) hasTwoReadings(earlier *ledger) bool {
+	return f.hasBadHeader.Load() && earlier != nil && slices.ContainsFunc(earlier.stored, (*plan).hasRawHeaders)
+}
+
+// surveyAsLoaded is surveyRows, but leaves the headers of molecules as they are if earlier loads have more of the file's rows that way.
+// Otherwise their rows would look new, and an interrupted one could not be completed.
 func (l *load) surveyAsLoaded(ctx context.Context, f *file, named func() error) error {
 	f.past, f.hasRawHeaders = nil, false
 	err := l.surveyRows(ctx, f, named)
-	if !f.hasBadHeader.Load() || l.earlier == nil || !slices.ContainsFunc(l.earlier.sorted, (*plan).hasRawHeaders) {
+	if !f.hasTwoReadings(l.earlier) {
 		return err
 	}
-	mended := f.past.likenessToRawPlans()
-	if f.hasRawHeaders = true; l.surveyRows(ctx, f, named) == nil && slices.Compare(f.past.likenessToRawPlans(), mended) > 0 {
+	mended := f.past.likeness()
+	if f.hasRawHeaders = true; l.surveyRows(ctx, f, named) == nil && slices.Compare(f.past.likeness(), mended) > 0 {
 		return nil
 	}
 	f.hasRawHeaders = false
 	return l.surveyRows(ctx, f, named)
 }
 
-// likenessToRawPlans returns how many of such plans' rows the file starts with, and how many of their samples it has.
-func (h *history) likenessToRawPlans() []uint64 {
-	var starts, found uint64
+// likeness returns how many rows of earlier plans the file starts with, and how many of their samples it has.
+func (h *history) likeness() []uint64 {
 	if h == nil {
 		return []uint64{0, 0}
 	}
-	for _, p := range h.prefixes() {
-		if p.hasRawHeaders() {
-			starts = max(starts, h.starts[p.ID])
-		}
+	var starts uint64
+	for _, rows := range h.starts {
+		starts = max(starts, rows)
 	}
-	for rowHash := range h.found {
-		if slices.ContainsFunc(h.remembered[rowHash], (*plan).hasRawHeaders) {
-			found++
-		}
+	return []uint64{starts, uint64(len(h.found))}
+}
+
+// readOtherwise gives a file that has two readings the hashes of its new rows in the other one, since its namesakes may have either.
+func (l *load) readOtherwise(ctx context.Context, f *file) error {
+	if !f.hasTwoReadings(l.ledger) {
+		return nil
 	}
-	return []uint64{starts, found}
+	wasRaw, past, place := f.hasRawHeaders, f.past, uint64(0)
+	f.hasRawHeaders, past.otherRows = !wasRaw, rowList{spool: l.spool}
+	err := l.reread(ctx, f, true, func(rows *tabular.Rows) error {
+		for _, rowHash := range rows.ValueHashes {
+			if place++; place > past.newFrom {
+				past.otherRows.add(rowHash)
+			}
+		}
+		return nil
+	})
+	if f.hasRawHeaders = wasRaw; wasRaw { // A header may be beyond repair.
+		return ctx.Err()
+	}
+	return err
 }

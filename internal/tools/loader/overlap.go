@@ -114,14 +114,14 @@ func (l *load) rowsOf(ctx context.Context, plans ...*plan) rowStream {
 func newRowsOf(files ...*file) rowStream {
 	stream := rowStream{each: func(visit func(packed []byte) error) error {
 		for _, f := range files {
-			if err := f.past.newRows.each(visit); err != nil {
+			if err := cmp.Or(f.past.newRows.each(visit), f.past.otherRows.each(visit)); err != nil {
 				return err
 			}
 		}
 		return nil
 	}}
 	for _, f := range files {
-		stream.count += f.past.newRows.count()
+		stream.count += f.past.newRows.count() + f.past.otherRows.count()
 	}
 	return stream
 }
@@ -136,6 +136,9 @@ func (l *load) checkOverlaps(ctx context.Context, files []*file) error {
 	for _, f := range files {
 		own := f.past.rivals(l.run)
 		if len(own) > 0 {
+			if err := l.readOtherwise(ctx, f); err != nil {
+				return f.fault(err)
+			}
 			rivalled = append(rivalled, f)
 		}
 		for _, p := range own {

@@ -134,6 +134,8 @@ func TestLoadPutsAMoleculesHeaderRight(t *testing.T) {
 		{file: molfile + "$$$$\nUsing seed 7\n" + molfile, Options: sd, refusal: "line 8: the molecule's fourth line"},
 		{file: sdRecord("> <S0->S1>\n1\n\n> <S0->T1>\n2\n\n"), Options: columns("S0->T1"), rows: "(2)"},
 		{file: sdRecord(">  <MW>  (lig1->lig2)\n1\n\n> 7 <S0->(S1)> (c.35G>A)\n2\n\n"), Options: columns("MW", "S0->(S1)"), rows: "(1, 2)"},
+		{file: sdRecord(">  <S0 -> S1 (eV)>  (1) \n1\n\n>  <IC50 > 10 (uM)>  ((R)-a->(S)-a)\n2\n\n> <MW> (a)->b)\n3\n\n"),
+			Options: columns("S0 -> S1 (eV)", "IC50 > 10 (uM)", "MW"), rows: "(1, 2, 3)"},
 		{file: strings.Replace(molfile, "2D\n\n", "2D\n", 1), Options: sd, rows: fmt.Sprintf(`(%q, "methane")`, molfile)},
 		{file: strings.Replace(untitled, "2D\n\n", "2D\n", 1)[1:], Options: sd, rows: fmt.Sprintf(`(%q, "")`, untitled)},
 		{file: "RDKit          3D\nnote" + untitled[len("\n  sketch 2D\n"):], Options: Options{Format: SD, Columns: []string{"name"}}, rows: `("")`},

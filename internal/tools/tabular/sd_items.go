@@ -18,8 +18,25 @@ type sdItem struct {
 }
 
 // itemHead is a line such as "> 25 <MW> (reg-7)", and not a value such as ">10".
-// The name runs to the last > outside such a registry number, since programs write names such as S0->S1.
-var itemHead = regexp.MustCompile(`^>(?:\s[^<]*|\d+\s+)?<(.*?)>(?:\s[^<>(]*\(.*\)|\([^)]*\))?[^>]*$`)
+var itemHead = regexp.MustCompile(`^>(?:\s[^<]*|\d+\s+)?<(.*>.*)$`)
+
+// nameInHead returns the name in what follows a head's <. It runs to the last > outside the parentheses
+// of a registry number, since programs write names such as S0->S1. If those do not pair up, it runs to the first.
+func nameInHead(rest []byte) []byte {
+	depth := 0
+	for i, c := range slices.Backward(rest) {
+		switch {
+		case c == ')':
+			depth++
+		case c == '(' && depth > 0:
+			depth--
+		case c == '>' && depth == 0:
+			return rest[:i]
+		}
+	}
+	name, _, _ := bytes.Cut(rest, []byte(">"))
+	return name
+}
 
 // appendItems finds the items in what follows a molecule's table. Each runs from its head to the next, however the blank lines fall.
 func appendItems(items []sdItem, data []byte) []sdItem {
@@ -35,7 +52,7 @@ func appendItems(items []sdItem, data []byte) []sdItem {
 			}
 		}
 		if head != nil {
-			items, itemStart, start = append(items, sdItem{name: string(head[1]), followsBlank: afterBlank}), lineStart, end
+			items, itemStart, start = append(items, sdItem{name: string(nameInHead(head[1])), followsBlank: afterBlank}), lineStart, end
 		}
 		if len(items) > 0 {
 			last := &items[len(items)-1]
