@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -154,4 +155,19 @@ func TestAShortCopyKeepsItsSource(t *testing.T) {
 	use(t, mock.URL)
 	require.ErrorContains(t, Move(t.Context(), "s3://lab/hidden", "s3://lab/part"), "3 of the 4 bytes")
 	require.False(t, isRemoved.Load())
+}
+
+func TestACredentialProcessThatHangsIsRunAgain(t *testing.T) {
+	limit := keyProcessLimit
+	t.Cleanup(func() { keyProcessLimit = limit })
+	keyProcessLimit = 10 * time.Millisecond
+	p := &keyProcess{command: "exec sleep 600"}
+	_, err := p.Retrieve()
+	require.ErrorIs(t, err, errKeyProcessHangs)
+
+	keyProcessLimit, p.command = limit, `echo '{"AccessKeyId": "fake-process", "SecretAccessKey": "s"}'`
+	require.Eventually(t, func() bool {
+		keys, _ := p.Retrieve()
+		return keys.AccessKeyID == "fake-process"
+	}, time.Minute, firstPause)
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,19 +18,50 @@ type keyProcess struct {
 	command string
 	// renewAt is zero for keys that last.
 	renewAt time.Time
+	// hungAt is when a run last met the limit.
+	hungAt time.Time
 }
+
+// keyProcessLimit bounds a run, as Amazon's library for Go does. Tests shorten it.
+var keyProcessLimit = time.Minute
+
+// keyOutputWait is how long the children of a process that has ended may keep its output open.
+const keyOutputWait = time.Second
+
+var errKeyProcessHangs = errors.New("it gave no keys within a minute")
 
 func (p *keyProcess) IsExpired() bool { return !p.renewAt.IsZero() && time.Now().After(p.renewAt) }
 
-func (p *keyProcess) RetrieveWithCredContext(*credentials.CredContext) (credentials.Value, error) {
-	return p.Retrieve()
+// run runs the command in a shell, as Amazon's library for Go does. The library lets requests in
+// one at a time, so those that have waited behind a run that hung share its failure.
+func (p *keyProcess) run(ctx context.Context) ([]byte, error) {
+	if time.Since(p.hungAt) < longestPause {
+		return nil, errKeyProcessHangs
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, keyProcessLimit, errKeyProcessHangs)
+	defer cancel()
+	process := exec.CommandContext(ctx, "sh", "-c", p.command)
+	process.Stderr, process.WaitDelay = os.Stderr, keyOutputWait
+	output, err := process.Output()
+	switch {
+	case err == nil, errors.Is(err, exec.ErrWaitDelay):
+		return output, nil
+	case errors.Is(context.Cause(ctx), errKeyProcessHangs):
+		p.hungAt = time.Now()
+		return nil, errKeyProcessHangs
+	default:
+		return nil, err
+	}
 }
 
-// Retrieve runs the command in a shell, as Amazon's library for Go does.
-func (p *keyProcess) Retrieve() (credentials.Value, error) {
-	process := exec.Command("sh", "-c", p.command)
-	process.Stderr = os.Stderr
-	output, err := process.Output()
+func (p *keyProcess) Retrieve() (credentials.Value, error) { return p.RetrieveWithCredContext(nil) }
+
+func (p *keyProcess) RetrieveWithCredContext(c *credentials.CredContext) (credentials.Value, error) {
+	ctx := context.Background()
+	if c != nil && c.Context != nil {
+		ctx = c.Context
+	}
+	output, err := p.run(ctx)
 	if err != nil {
 		return credentials.Value{}, fmt.Errorf("the profile's credential_process failed: %w", err)
 	}
