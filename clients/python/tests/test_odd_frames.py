@@ -29,6 +29,18 @@ def test_only_the_picked_columns_must_be_fields(space, kind):
     assert frame.dtypes["odd"] == before
 
 
+@pytest.mark.parametrize("index", [["odd"], ["odd", "n"], ["n"]])
+def test_an_index_or_a_near_namesake_that_is_not_picked_may_be_odd(space, index):
+    cells = {"odd": ODD_CELLS["mixed"], "id": ODD_CELLS["objects"], "ID": ["a", "b"], "n": [1, 2]}
+    frame = pandas.DataFrame(cells).set_index(index)
+    for columns in ["ID", "odd"], ["id"]:
+        with pytest.raises(shardline.Invalid, match="not a table of fields"):
+            space.load(frame, "job", columns=columns)
+    space.load(frame, "job", columns=["n", "ID"])
+    assert list(space.scan("job", int, str)) == [("job", 1, "a"), ("job", 2, "b")]
+    assert frame.index.get_level_values(0).tolist() == cells[index[0]]
+
+
 def test_twin_columns_are_refused_only_if_picked(space):
     frame = pandas.DataFrame([["a", 1, 2]], columns=["id", "x", "x"])
     for columns in None, ["id", "x"]:

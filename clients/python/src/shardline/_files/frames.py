@@ -65,19 +65,41 @@ def _as_table(frame: Any, columns: list[str] | None) -> Any:
     except _conversion_errors():
         if columns is None:
             raise
-    return pyarrow.table(_without_unpicked(frame, {name.casefold() for name in columns}))
+    return pyarrow.table(_without_unpicked(frame, columns))
 
 
-def _without_unpicked(frame: Any, picks: set[str]) -> Any:
+def _without_unpicked(frame: Any, picks: list[str]) -> Any:
     """Blank the other columns of a pandas frame. They keep their places, and get a refused type."""
     pandas, frame, labels = sys.modules["pandas"], frame.copy(deep=False), list(frame.columns)
+    levels = [frame.index.get_level_values(n) for n in range(frame.index.nlevels)]
+    level_names = [
+        f"__index_level_{n}__" if x.name is None else x.name for n, x in enumerate(levels)
+    ]
+    picked = _find_places([str(name) for name in labels + level_names], picks)
     for place, label in enumerate(frame.columns):
-        if not picks & {str(label).casefold(), str(place + 1)}:
+        if place not in picked:
             frame.isetitem(place, pandas.NaT)
             if label in labels[:place]:
                 labels[place] = f"{label} {place + 1}"
+    if not isinstance(frame.index, pandas.RangeIndex):
+        blank = pandas.DatetimeIndex([pandas.NaT]).repeat(len(frame))
+        frame = frame.set_index(
+            [x if n in picked else blank.rename(x.name) for n, x in enumerate(levels, len(labels))]
+        )
     frame.columns = labels
     return frame
+
+
+def _find_places(names: list[str], picks: list[str]) -> set[int]:
+    """Pick as the program does: by the exact name, or else in any case, or else by number."""
+    places: set[int] = set()
+    for pick in picks:
+        places.update(
+            [n for n, name in enumerate(names) if name == pick]
+            or [n for n, name in enumerate(names) if name.casefold() == pick.casefold()]
+            or [n for n in range(len(names)) if str(n + 1) == pick]
+        )
+    return places
 
 
 def _is_a(frame: object, library: str, kind: str = "DataFrame") -> bool:
