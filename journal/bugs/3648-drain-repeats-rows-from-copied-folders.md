@@ -6,10 +6,10 @@
 
 **Cause.** A drain asked whether the cluster knew its last takes only if the cluster's ID had changed, and a branch keeps that.
 
-**Fix.** A state records its branch, and another branch is asked as a restored cluster is. A state of 0.6 has none, so any cluster with ancestors is asked. A drain that sees the branch change while it runs saves nothing further, and is checked as one that is run again. Its unsaved rows are kept, since a recovery may have left no other copy.
+**Fix.** A state records its branch, and another branch is asked as a restored cluster is. A state of 0.6 has none, so any cluster with ancestors is asked. A drain that sees the branch change while it runs saves nothing further, and starts again by itself, so that it is checked as a later run is. Its unsaved rows are kept, since a recovery may have left no other copy.
 
-Asking every cluster would also catch a block-level clone. It was not chosen, since a follower would ask before each part, and a time-out looks like a take that is unknown. The first version of the fix missed that a lone copied node answers for the catalog before it has founded its branch. It now says "unavailable" until then.
+Asking every cluster would also catch a block-level clone. It was not chosen, since a follower would ask before each part, and every drain would then depend on answers that few need. The first version of the fix missed that a lone copied node answers for the catalog before it has founded its branch. It now says "unavailable" until then.
 
 Only the last takes are asked about, so a recovery that has taken back rows of another shard alone goes unseen, as the manual says of all takes.
 
-**Test.** `exporter.TestADrainGoesOnOnlyInACopyThatHasItsTakes` and `exporter.TestARunningDrainSavesNothingFromAnotherBranch`.
+**Test.** `exporter.TestADrainGoesOnOnlyInACopyThatHasItsTakes`, `exporter.TestARunningDrainSavesNothingFromAnotherBranch` and `exporter.TestARunningDrainFollowsItsClusterThroughAMove`.

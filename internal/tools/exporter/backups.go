@@ -11,6 +11,7 @@ package exporter
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 	"time"
 
@@ -50,8 +51,18 @@ func (e Export) Cluster(ctx context.Context) (string, error) {
 	return status.Cluster, err
 }
 
-// errNewBranch stops a running drain, which is then checked as one that is run again.
-var errNewBranch = errcode.New(errcode.Unavailable, "the cluster has been copied, moved or recovered during the drain")
+var errNewBranch = errors.New("the cluster has been copied, moved or recovered during the drain")
+
+// acrossBranches starts a drain again that has met a new branch, so that it is checked as any later run is.
+func acrossBranches(drain func() (uint64, error)) (total uint64, err error) {
+	for {
+		rows, err := drain()
+		if _, isFlawed := errors.AsType[Flawed](err); isFlawed || !errors.Is(err, errNewBranch) {
+			return total + rows, err
+		}
+		total += rows
+	}
+}
 
 // askCluster renews d.backups, and leaves the state alone.
 func (d *drain) askCluster(ctx context.Context) error {
@@ -138,8 +149,11 @@ func (d *drain) continuesIn(ctx context.Context, cluster string) (bool, error) {
 	if d.state.Salvaged {
 		return false, nil
 	}
+	if d.state.Take == 0 && cluster == d.state.Cluster { // It has no saved take that this branch could lack.
+		return true, nil
+	}
 	if d.state.hasOnlyHeldTakes() { // The latest backup may be from before its first take.
-		if err := d.askBackups(ctx); err != nil || cluster == d.state.Cluster || slices.Contains(d.backups.Origins, d.state.Cluster) {
+		if err := d.askBackups(ctx); err != nil || slices.Contains(d.backups.Origins, d.state.Cluster) {
 			return err == nil, err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,6 +55,10 @@ func TestADrainGoesOnOnlyInACopyThatHasItsTakes(t *testing.T) {
 	require.ErrorContains(t, errs[2], "older than the file's rows")
 
 	b = benchIn(t, clustertest.Start(t, newer))
+	begun := b.export("begun", tuple.Int)
+	b.leave(begun, func(*fileDrain) {})
+	_, err := begun.Drain(t.Context(), b.path, "cluster")
+	require.NoError(t, err, "a drain that has saved no take")
 	for _, name := range []string{"file", "folder", "unfinished"} {
 		b.out(name, 2)
 	}
@@ -74,4 +79,30 @@ func TestARunningDrainSavesNothingFromAnotherBranch(t *testing.T) {
 	require.ErrorAs(t, err, &Unfinished{})
 	require.ErrorContains(t, err, "during the drain")
 	require.Zero(t, d.kept.Take)
+}
+
+func TestARunningDrainFollowsItsClusterThroughAMove(t *testing.T) {
+	options := localcluster.Options{Dir: t.TempDir(), Nodes: 1, Shards: 2}
+	cluster := clustertest.Start(t, options)
+	b := benchIn(t, cluster)
+	b.out("r", 1)
+	e := b.export("r", tuple.Int)
+	move := sync.OnceFunc(func() {
+		copied := copyCluster(t, cluster, options)
+		require.NoError(t, os.RemoveAll(options.DataDir(0)))
+		require.NoError(t, os.Rename(copied.DataDir(0), options.DataDir(0)))
+		options.Args = copied.Args
+		clustertest.Start(t, options)
+	})
+	e.Progress = func(uint64, uint8) { move() }
+	count, err := e.Drain(t.Context(), b.path, "cluster")
+	require.NoError(t, err)
+	require.EqualValues(t, 1, count)
+	require.Equal(t, []string{"r,1\n"}, contents(t, b.path))
+	var last []drainState
+	require.NoError(t, readState(lastDrainsPath(b.path), &last))
+	moved := drain{Export: e}
+	require.NoError(t, moved.askCluster(t.Context()))
+	require.NotEmpty(t, moved.backups.Ancestors)
+	require.Equal(t, moved.backups.Branch, last[0].Branch)
 }

@@ -363,7 +363,7 @@ func (d *drain) knowsTake(ctx context.Context, take uint64, bags [][]byte) (bool
 		switch refusal, _ := errors.AsType[*errcode.Error](err); {
 		case err == nil:
 			return true, nil
-		case refusal == nil || ctx.Err() != nil:
+		case refusal == nil || ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded):
 			return false, err
 		case refusal.Code == errcode.OutcomeUnknown, refusal.Code == errcode.IDMismatch: // acknowledged, or of another bag on that shard
 			return true, nil

@@ -36,6 +36,10 @@ func (d *fileDrain) forgetUnsaved() error {
 // Drain moves the waiting matches to the end of the file at path, and counts them.
 // Cluster tells the cluster from others.
 func (e Export) Drain(ctx context.Context, path, cluster string) (uint64, error) {
+	return acrossBranches(func() (uint64, error) { return e.drainToFile(ctx, path, cluster) })
+}
+
+func (e Export) drainToFile(ctx context.Context, path, cluster string) (uint64, error) {
 	d, err := e.openDrain(path)
 	if err != nil {
 		return 0, err

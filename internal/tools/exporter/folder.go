@@ -97,7 +97,7 @@ func (f Folder) errOtherColumns(found, wanted string) error {
 // DrainToFolder moves the waiting matches to new Parquet files in a folder, and counts them.
 func (e Export) DrainToFolder(ctx context.Context, f Folder, cluster string) (total uint64, err error) {
 	for noted := ""; ; {
-		rows, err := e.drainToFolder(ctx, f, cluster)
+		rows, err := acrossBranches(func() (uint64, error) { return e.drainToFolder(ctx, f, cluster) })
 		total += rows
 		// A patient follower's requests have no deadline, so an unknown outcome is that of a take which was acknowledged, and stays so.
 		if !f.IsPatient || !errcode.IsTrouble(err) || errcode.Is(err, errcode.OutcomeUnknown) || !pace.Sleep(ctx, lookEvery) || ctx.Err() != nil {
