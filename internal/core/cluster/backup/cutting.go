@@ -21,6 +21,8 @@ const nearRoundTrip, echoes = 200 * time.Millisecond, 2
 //
 // The catalog is read before the shards freeze and again after they all have. If its
 // spaces, bags and settings are the same both times, it had them at that instant too.
+// If they were not, the next try keeps the shards frozen until the second reading has
+// come, and takes that. It pauses them for longer, but no change can spoil it.
 type cutting struct {
 	s    *Service
 	id   uint64
@@ -34,8 +36,10 @@ type cutting struct {
 	// freezes are the nodes' Reply.Freeze.
 	freezes map[consensus.NodeID]uint64
 	backup  admin.Backup
-	// slack is how far the round trip to the farthest of the nodes exceeds nearRoundTrip.
-	slack time.Duration
+	// roundTrip is that to the farthest of the nodes.
+	roundTrip time.Duration
+	// readsWhileFrozen is set for a try that follows a change of the catalog.
+	readsWhileFrozen bool
 }
 
 func (k *cutting) start() {
@@ -50,22 +54,22 @@ func (k *cutting) start() {
 	}
 	k.nodes, k.freezes = slices.Sorted(maps.Keys(leaders)), map[consensus.NodeID]uint64{}
 	k.backup.Pin = admin.BackupPin{ID: k.id, Holders: make([]uint64, k.s.node.Catalog().Shards)}
-	k.slack = stepTimeout[stepPrepare]
+	k.roundTrip = stepTimeout[stepPrepare] + nearRoundTrip
 	k.measure(stepPrepare, echoes, func() {
 		k.readCatalog(func(catalog admin.BackupCatalog) {
-			k.backup.Catalog = catalog
-			k.round(stepFreeze, k.noteFrozen, k.capture)
+			k.backup.Catalog, k.readsWhileFrozen = catalog, k.s.isCatalogRestless
+			k.round(stepFreeze, k.noteFrozen, k.readAgain)
 		})
 	})
 }
 
-// measure takes a step, and lowers the slack to what that needed. While some is left, it tries again with echoes,
+// measure takes a step, and lowers the round trip to what that needed. While that is long, it tries again with echoes,
 // so that a moment's delay is not taken for distance, and makes no client wait longer.
 func (k *cutting) measure(step orderStep, echoesLeft int, next func()) {
 	began := k.s.node.Awake()
 	k.round(step, nil, func() {
-		k.slack = min(k.slack, max(k.s.node.Awake()-began-nearRoundTrip, 0))
-		if k.slack > 0 && echoesLeft > 0 {
+		k.roundTrip = min(k.roundTrip, k.s.node.Awake()-began)
+		if k.roundTrip > nearRoundTrip && echoesLeft > 0 {
 			k.measure(stepEcho, echoesLeft-1, next)
 		} else {
 			next()
@@ -96,11 +100,29 @@ func (k *cutting) noteFrozen(node consensus.NodeID, m *Reply) {
 	}
 }
 
-func (k *cutting) capture() {
+// readAgain follows once all shards are frozen.
+func (k *cutting) readAgain() {
 	if shard := slices.Index(k.backup.Pin.Holders, 0); shard >= 0 {
 		k.lackLeader(uint32(shard))
 		return
 	}
+	arrive := k.after(2, func() { k.finish(json.Marshal(k.backup)) })
+	if !k.readsWhileFrozen {
+		k.capture(arrive)
+	}
+	k.readCatalog(func(catalog admin.BackupCatalog) {
+		switch k.s.isCatalogRestless = !reflect.DeepEqual(catalog, k.backup.Catalog); {
+		case k.readsWhileFrozen:
+			k.backup.Catalog = catalog
+			k.capture(arrive)
+		case k.s.isCatalogRestless:
+			k.finish(nil, errcode.New(errcode.Overloaded, "a space, a bag's width or a token changed at that moment"))
+		}
+		arrive()
+	})
+}
+
+func (k *cutting) capture(next func()) {
 	if k.backup.Catalog.ClusterVersion >= wire.Version6 {
 		// A clone of this node that parted from it before the freeze has other states, and must get another ID.
 		k.backup.Cut = k.s.env.Random() ^ k.reader.Salt
@@ -109,15 +131,16 @@ func (k *cutting) capture() {
 		k.backup.Clocks = append(k.backup.Clocks, k.s.env.Wall().UTC())
 	}
 	k.backup.Lineage = k.s.lineage()
-	arrive := k.after(2, func() { k.finish(json.Marshal(k.backup)) })
-	k.round(stepCapture, nil, arrive)
-	k.readCatalog(func(catalog admin.BackupCatalog) {
-		if reflect.DeepEqual(catalog, k.backup.Catalog) {
-			arrive()
-		} else {
-			k.finish(nil, errcode.New(errcode.Overloaded, "a space, a bag's width or a token changed at that moment"))
-		}
-	})
+	k.round(stepCapture, nil, next)
+}
+
+// freezeSlack is how much longer than nearRoundTrip the shards must stay frozen. A reading takes two round trips.
+func (k *cutting) freezeSlack() time.Duration {
+	needed := k.roundTrip
+	if k.readsWhileFrozen {
+		needed *= 3
+	}
+	return max(needed-nearRoundTrip, 0)
 }
 
 func (s *Service) lineage() admin.Lineage {
@@ -135,7 +158,7 @@ func (k *cutting) round(step orderStep, each func(consensus.NodeID, *Reply), nex
 	for _, node := range k.nodes {
 		order := Order{Backup: k.id, Step: step, Freeze: k.freezes[node]}
 		if step == stepFreeze {
-			order.SlackMillis = uint32(k.slack.Milliseconds())
+			order.SlackMillis = uint32(k.freezeSlack().Milliseconds())
 		}
 		if step == stepCapture {
 			order.Cut, order.Follows = k.backup.Cut, k.reader.Follows

@@ -65,6 +65,8 @@ type Service struct {
 	seeking []*cutting
 	// detours hold the nodes through which holders are reached that left an order unanswered.
 	detours map[consensus.NodeID]consensus.NodeID
+	// isCatalogRestless is set if the catalog changed during the last try that got so far.
+	isCatalogRestless bool
 	holder
 }
 
