@@ -429,8 +429,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         hooks += [(meta, name) for meta in type(kind).__mro__ for name in _CREATION_HOOKS]
         hooks = [e for e in hooks if e[0].__module__ in self._program.own and e[1] in vars(e[0])]
         is_enum = issubclass(kind, enum.Enum)
-        makes_members = is_enum and objects.is_python(kind, "_new_member_")
-        if makes_members and is_programs(kind._new_member_.__module__):
+        makers = [(kind, "__new_member__"), (kind._member_type_, "__new__")] if is_enum else []
+        if any(objects.is_python(*e) and is_programs(getattr(*e).__module__) for e in makers):
             self._inside.append(("", kind.__name__))
             raise Unsendable("is an enum whose own code creates its members")
         steps: list[object] = []
