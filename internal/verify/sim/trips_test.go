@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
@@ -124,9 +125,17 @@ func someJobs(from, to int) (tuples []byte) {
 
 // do makes a request that must succeed.
 func (u *timedUser) do(request wire.Request) *wire.Reply {
+	reply := u.try(request)
+	if reply.Code != "" {
+		u.unexpected(describe(&request), reply)
+	}
+	return reply
+}
+
+func (u *timedUser) try(request wire.Request) *wire.Reply {
 	request.Space = u.space.ID
 	began := u.Now()
-	reply := u.operator.mustInsist(u.task, request)
+	reply := u.operator.insist(u.task, request)
 	u.waits = append(u.waits, [2]time.Duration{began, u.Now()})
 	return reply
 }
@@ -164,5 +173,14 @@ func (u *timedUser) admin(command string, request any) {
 	u.do(wire.Request{Op: wire.OpAdmin, Name: command, Body: body})
 }
 
-// set reads a version and makes a setting, as the libraries do.
-func (u *timedUser) set(request setting) { u.do(request(u.operator.readVersion(u.task))) }
+// set reads a version and makes a setting, as the libraries do. A try that the catalog's lost leader has logged conflicts with its repeat.
+func (u *timedUser) set(change setting) {
+	for {
+		request := change(u.operator.readVersion(u.task))
+		if reply := u.try(request); reply.Code == "" {
+			return
+		} else if reply.Code != string(errcode.Conflict) {
+			u.unexpected(describe(&request), reply)
+		}
+	}
+}
