@@ -67,8 +67,10 @@ The case has not been run since the fixes of 1610 to 1612.
 | 0af5df2a, which has [the trails](../requests/trails.md), beside a simulation | Not counted | At least 5.1 |
 | About that, with tracing; and with a profile too | 75; 137 | 10.2; 11.0 |
 | 7af6bf8c | 15 | 8.7 |
+| 07d46004, which has [3663](../bugs/3663-probes-queue-for-the-turns-of-crowds.md) | 709 | 14.1 |
+| The same with its fix | 30 | 7.5 |
 
-The traces show no step that is wasted. For ten seconds and more after an outage, a hop takes 0.5 to 2 s, and a plain `out` up to 4.9 s. A named `inp` whose reservation of 0.5 s runs out during those hops misses, and begins again. Half of the last run's stalls were finishes with an update of the wide bag.
+The traces show no step that is wasted. For ten seconds and more after an outage, a hop takes 0.5 to 2 s, and a plain `out` up to 4.9 s. A named `inp` whose reservation of 0.5 s runs out during those hops misses, and begins again. Half of the stalls at 7af6bf8c were finishes with an update of the wide bag.
 
 The profile has no peak. Of four million calls, 2.35 million were watches and 0.3 million their confirmations, so most probes find a match and are repeated. Finding a pattern's group took 7% of the nodes' time, the ticks of stock tables 5% and those of pools 3%. The record also showed [3662](../bugs/3662-short-tries-of-a-wide-update-never-end.md), which is fixed.
 

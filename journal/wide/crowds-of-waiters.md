@@ -31,4 +31,4 @@ I first suspected the look-ups' questions to each node, which are not paced. The
 
 Each call holds about 3.4 KB, a third of it the leader's group for its pattern. So that crowd takes 1.1 GB on each node, and a collection of that takes 2 to 4 s on a shared core. Every write of about a second or more came when 15,000 connections closed during such a collection. Pacing cannot mend that. A waiter would have to leave one call at each node, and not at each shard, which is a new protocol with its own model.
 
-The window also bounds searches that ask every shard at 2,048 calls for each round trip. With 64 shards and 50 ms between sites, that is 640 different patterns a second at each gateway.
+Probes that wait for no match [take no turns](../bugs/3663-probes-queue-for-the-turns-of-crowds.md). The window bounds the other searches that ask every shard at 2,048 calls for each round trip. With 64 shards and 50 ms between sites, that is 640 different patterns a second at each gateway.

@@ -15,8 +15,12 @@ type queuedFanOut struct {
 	isStopped bool
 }
 
-// inTurn calls start once the probe may ask so many shards.
+// inTurn calls start once the probe may ask so many shards. One that waits for no match goes at once, since
+// its caller's time runs, and slow hops would leave the turns too few for all of those.
 func (p *sharedProbe) inTurn(count int, start func() *kernel.FanOut) probe.Pacer {
+	if p.key.mode != UntilMatch {
+		return start()
+	}
 	q := &queuedFanOut{probe: p}
 	p.room.Crowd.Ask(&p.turn, p.key.Space, p.stages[0].span, count, func() {
 		if p.hasNewSpan {

@@ -100,7 +100,11 @@ func (g *Room) poolFor(t *openTake) *reservationPool {
 	g.pools[key] = p
 	p.span = g.Spans.Follow(t.KnownSpan(), p.spanChanged)
 	p.place = g.Places.NewPlace(p, memory.FannedBytes(p.span.Len(), len(key.Pattern)))
-	if g.Places.Enter(&p.place, g.Env.Now()) {
+	switch {
+	case !g.Places.Enter(&p.place, g.Env.Now()):
+	case t.IsProbe(): // It waits for no match, and so needs no turn.
+		p.startExploring()
+	default:
 		p.inTurn(p.span.Len(), p.startExploring)
 	}
 	return p
