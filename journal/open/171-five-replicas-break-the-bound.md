@@ -216,4 +216,4 @@ One run traced the rounds of each request that took over 2.5 s. It had seven nod
 | A late scan | Each of the 24 slow pages had two rounds: one shard's page, and then a glance at up to 63 others. It waited for those even though it had its tuples and its 0.5 s were long over, and took up to 6.1 s. | A page stops waiting for them after 3 s, or over HTTP after three quarters of its time-out (`kernel/lookahead.go`). So does `held`. The test is `gateway.TestAPageDoesNotWaitLongForShardsThatItCanLeaveToTheNext`. Where a round takes over 1.5 s, a scan so needs more pages. |
 | The `circling` waits | They were late again after `moved-folder`, for 8.1 s. A wait needs two rounds for its probe, and mostly a third for its counts. In the record of seed 1983014240, the late ones were HTTP's: a count took up to 1.2 s on average in those seconds, so three rounds would not fit a try of 2 s. The record has no single tries. The libraries' waits for the same jobs had ended up to 12 s before. | Nothing. A probe's rounds cannot soundly outlive a try. **Left to try:** send the counts together with round two, and shorten the rounds after `moved-folder`, when replicas that have lost entries are being filled again. |
 
-An untraced run at 555411f4 had three replicas, `--jobs 300 --ops 1000` and seed 259884842, on the same five cores. **It broke the bound after 100 s,** when an emptying of a space took 5.1 s around ``. That was not traced, and the audit found nothing else. The case was not run.
+An untraced run at 555411f4 had three replicas, `--jobs 300 --ops 1000` and seed 259884842, on the same five cores. **It broke the bound after 100 s,** when an emptying of a space took 5.1 s during `replace`. That was not traced, and the audit found nothing else. The case was not run.
