@@ -185,3 +185,16 @@ func TestAMatchThatIsReservedForATakerWhoHasLeftIsGivenBack(t *testing.T) {
 	_, call := expectCall[*command.Decline](r.rig)
 	require.Equal(t, r.parked[at].shard, call.shard)
 }
+
+func TestANewWaiterDoesNotQueueBehindACrowdThatLacksMemory(t *testing.T) {
+	forWaiters(t, func(t *testing.T, op wire.Op) {
+		d := &dryShards{rig: smallRig(t), stocked: map[string]bool{}}
+		d.connect(1).sendMany(0, 600, func(i int) wire.Request { return wire.Request{Op: op, Pattern: encode(tuple.String, i)} })
+		require.True(t, d.gateway.Places.HasQueue())
+		late, own := d.connect(2), encode(tuple.String, -1)
+		d.stocked[string(own)] = true
+		late.send(wire.Request{Op: op, Pattern: own})
+		d.run(time.Second)
+		require.Len(t, late.replies, 1)
+	})
+}

@@ -51,7 +51,8 @@ type Places struct {
 	// held is in the order of their turns' starts. Newcomers and returning tenants are served alternately.
 	held, newcomers, returning list.List
 	queuedBytes, queueLimit    int
-	newcomersTurn              bool
+	// So are the oldest and the newest of the newcomers, so that a crowd keeps no later one waiting.
+	newcomersTurn, newestsTurn bool
 	// hasGrown is set if a place has been taken or enlarged since the last tick.
 	hasGrown bool
 }
@@ -134,13 +135,17 @@ func (ps *Places) Leave(p *Place) {
 func (ps *Places) Flush(now time.Duration) {
 	for opened := 0; ps.queuedBytes > 0 && opened < openedPerTurn; {
 		next := ps.returning.Front()
-		if next == nil || ps.newcomersTurn && ps.newcomers.Len() > 0 {
+		isNewcomer := next == nil || ps.newcomersTurn && ps.newcomers.Len() > 0
+		if isNewcomer && ps.newestsTurn {
+			next = ps.newcomers.Back()
+		} else if isNewcomer {
 			next = ps.newcomers.Front()
 		}
 		p := next.Value.(*Place)
 		if !ps.hasRoomFor(p) {
 			return
 		}
+		ps.newestsTurn = ps.newestsTurn != isNewcomer
 		ps.newcomersTurn, opened = !ps.newcomersTurn, opened+p.bytes
 		ps.Hold(p, now)
 		p.tenant.Resume()
