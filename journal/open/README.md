@@ -42,7 +42,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3042 | Hang | [Fixed](../bugs/3042-failing-space-stalls-the-others.md) in 0.7 |
 | 3043 | Hang | [Fixed](../bugs/3043-slow-worker-paces-retries.md) in 0.7 |
 | 3044 | Hang | [Fixed](../bugs/3044-retry-waits-for-a-worker-kept-out.md) in 0.7 |
-| 3045 | Hang | [Partly fixed](../bugs/3045-misspelt-read-waits-in-silence.md): the worker names the read, and still holds its jobs |
+| 3045 | Hang | [Fixed](../bugs/3045-misspelt-read-waits-in-silence.md) in 0.7 |
 | 3046 | Other | [Fixed](../bugs/3046-commands-give-up-after-30-s.md) in 0.7 |
 | 3047 | Other | [Fixed](../bugs/3047-futures-worker-exits-in-an-outage.md) in 0.7 |
 | 3048 | Other | [Fixed](../bugs/3048-put-from-a-pipe-costs-a-try.md) in 0.7 |
@@ -117,7 +117,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3146 | Other | [Fixed](../bugs/3146-moves-pass-a-quota.md) in 0.7 |
 | 3147 | Other | [Fixed](../bugs/3147-small-log-disk-takes-no-replica.md) in 0.7 |
 | 3148 | Other | [Fixed](../bugs/3148-recovery-leaves-claims-refused.md) in 0.7 |
-| 3149 | Other | [Partly fixed](../bugs/3149-lost-last-page-loses-its-scan.md): since 3381, only for the latest 16 finished scans of a bag |
+| 3149 | Other | [Fixed](../bugs/3149-lost-last-page-loses-its-scan.md) in 0.7, until the shard's leader changes |
 | 3152 | Loss | [Fixed](../bugs/3152-late-plain-request.md) in 0.7 for a try that waits at a node. One that a proxy holds [has no fix](../requests/late-requests.md#what-is-left). |
 | 3160 | Loss | [Fixed](../bugs/3160-large-wave-stores-no-state.md) in 0.7: a wave stores what the servers can take in its time |
 | 3161 | Hang | [Fixed](../bugs/3161-wave-passes-memory.md) in 0.7 |
@@ -125,8 +125,8 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3163 | Hang | [Fixed](../bugs/3163-cancel-of-small-saves-stalls.md) in 0.7 |
 | 3164 | Hang | [Fixed](../bugs/3164-restart-of-busy-servers.md) in 0.7, and its case passed three times at full size. Servers with no slack still tip over. |
 | 3165 | Other | [Fixed](../bugs/3165-a-read-for-each-job.md) in 0.7 |
-| 3166 | Other | [Partly fixed](../bugs/3166-unused-settings-load-the-cluster.md): unused quotas still keep nodes busy |
-| 3167 | Other | [Fixed](../bugs/3167-many-spaces-lose-their-metrics.md) in 0.7, but a node whose loop is over 2 s behind still leaves its spaces out |
+| 3166 | Other | [Fixed](../bugs/3166-unused-settings-load-the-cluster.md) in 0.7 |
+| 3167 | Other | [Fixed](../bugs/3167-many-spaces-lose-their-metrics.md) in 0.7, within the scraper's time-out |
 | 3180 | Wrong answer | [Fixed](../bugs/3180-rate-billed-as-the-end.md) in 0.7 |
 | 3181 | Wrong answer | [Fixed](../bugs/3181-later-looks-healthy.md) in 0.7 |
 | 3182 | Wrong answer | [Fixed](../bugs/3182-outage-lengthens-jobs.md) in 0.7 |
@@ -149,7 +149,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3304 | Loss | [Fixed](../bugs/3304-slow-link-costs-running-jobs.md) in 0.7 |
 | 3320 | Wrong answer | [Fixed](../bugs/3320-changed-job-spoils-its-record.md) in 0.7 |
 | 3321 | Loss | [Fixed](../bugs/3321-restarted-panics-park-good-jobs.md) in 0.7 beside a healthy worker, and narrowed by 3460 |
-| 3322 | Loss | [Fixed](../bugs/3322-maximum-age-parks-good-jobs.md) in 0.7, but for 3462 |
+| 3322 | Loss | [Fixed](../bugs/3322-maximum-age-parks-good-jobs.md) in 0.7 |
 | 3323 | Wrong answer | [Fixed](../bugs/3323-bad-jobs-stop-a-batch-worker.md) in 0.7 |
 | 3324 | Other | [Fixed](../bugs/3324-save-at-the-notice-is-missed.md) in 0.7 |
 | 3325 | Wrong answer | [Fixed](../bugs/3325-finish-and-claim-misses-earlier-results.md) in 0.7 |
@@ -164,11 +164,11 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3348 | Hang | [Fixed](../bugs/3348-follower-waits-out-the-lag.md) in 0.7 |
 | 3370 | Hang | [Fixed](../bugs/3370-goexit-leaves-a-job-claimed.md) in 0.7 |
 | 3371 | Wrong answer | [Fixed](../bugs/3371-null-cursor-takes-one-batch.md) in 0.7 |
-| 3372 | Hang | [Open](3372-wrong-address-in-a-handler.md) |
+| 3372 | Hang | [Fixed](../bugs/3372-wrong-address-in-a-handler.md) in 0.7 |
 | 3380 | Loss | [Fixed](../bugs/3380-vouching-discards-answers.md) in 0.7 |
 | 3381 | Other | [Fixed](../bugs/3381-finished-scans-slow-updates.md) in 0.7 |
 | 3382 | Hang | [Fixed](../bugs/3382-move-after-finished-scans-floods-memory.md) in 0.7 |
-| 3383 | Other | [Fixed](../bugs/3383-few-retried-jobs-slow-a-bag.md) in 0.7, but for notes that the index lacks |
+| 3383 | Other | [Fixed](../bugs/3383-few-retried-jobs-slow-a-bag.md) in 0.7, but for plain large takes |
 | 3384 | Hang | [Fixed](../bugs/3384-abandoned-move-stays-joint.md) in 0.7 for an unsound successor; it was shown only in a simulation |
 | 3400 | Other | [Fixed](../bugs/3400-tqdm-pandas-parks.md) in 0.7 |
 | 3401 | Wrong answer | [Fixed](../bugs/3401-set-copy-has-attributes.md) in 0.7 |
@@ -205,14 +205,14 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3447 | Other | [Open](../bugs/3447-failed-copies-park-a-healthy-job.md), and worse than 0.6: a healthy run is given up after many failed copies. Its file shows that never doing so would hang a bad job on a hung machine. |
 | 3448 | Other | [Fixed](../bugs/3448-failing-copy-overtakes-a-run.md) in 0.7 for a run's ending |
 | 3449 | Other | [Open](../bugs/3449-taking-back-ends-a-copy.md), and worse than 0.6. A fix caused 3526 and 3527, and was undone. |
-| 3450 | Hang | [Fixed](../bugs/3450-wrong-address-in-a-job-is-excused.md) in 0.7, but for 3372 |
+| 3450 | Hang | [Fixed](../bugs/3450-wrong-address-in-a-job-is-excused.md) in 0.7 |
 | 3451 | Hang | Unchanged, and only read: a state or write above its space's whole quota is excused until that is raised, as the rule of the cluster's trouble says |
 | 3460 | Hang | [Fixed](../bugs/3460-bad-job-kills-restarted-workers.md) in 0.7, unless no worker meets the job after a success |
 | 3461 | Other | [Fixed](../bugs/3461-follow-gives-up-on-an-empty-partition.md) in 0.7 |
-| 3462 | Other | Open, with a case in `bugs/reported/left`; the loop judges a run only once its handler has returned |
+| 3462 | Other | [Fixed](../bugs/3462-uninterruptible-hang-costs-a-try.md) in 0.7 |
 | 3480 | Loss | [Fixed](../bugs/3480-last-look-misses-printed-results.md) in 0.7 |
 | 3499 | Loss | [Fixed](../bugs/3499-spill-changes-a-record-under-a-checkpoint.md) in 0.7; it was shown only as a data race |
-| 3500 | Hang | [Open](../bugs/3500-short-tries-go-on.md); a test's lucky seed had hidden it |
+| 3500 | Hang | [Fixed](../bugs/3500-short-tries-go-on.md) in 0.7 |
 | 3501 | Other | [Open](../bugs/3501-leaving-nodes-move-shards-twice.md); a test's lucky seed had hidden it |
 | 3520 | Loss | [Fixed](../bugs/3520-substitution-hides-a-filter.md) in 0.7 |
 | 3521 | Loss | [Fixed](../bugs/3521-handshake-hides-a-late-request.md) in 0.7 |
@@ -221,8 +221,53 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3524 | Other | [Partly fixed](../bugs/3524-new-settings-undo-what-setup-did-to-the-log.md): a change inside a formatter is still lost |
 | 3525 | Other | [Open](../bugs/3525-appended-log-hides-a-saver.md), and worse than 0.6 |
 | 3526, 3527 | Other | [Fixed](../bugs/3526-copy-brings-a-torn-state-back.md) in 0.7, by undoing the fix of 3449 |
-| 3528 | Other | [Open](../bugs/3528-busy-port-refuses-a-first-write.md), and worse than 0.6 |
+| 3528 | Other | [Fixed](../bugs/3528-busy-port-refuses-a-first-write.md) in 0.7 on Linux |
 | 3540, 3542 | Hang | [Fixed](../bugs/3540-deferred-pieces-wedge-a-node.md) in 0.7, by undoing the change that caused them |
+| 3560 | Wrong answer | [Fixed](../bugs/3560-enum-on-python-310.md) in 0.7 |
+| 3601 | Loss | [Fixed](../bugs/3601-waiting-save-parks-its-job.md) in 0.7 |
+| 3602 | Loss | [Fixed](../bugs/3602-call-near-the-time-limit.md) in 0.7, but for 3741 |
+| 3603 | Loss | [Fixed](../bugs/3603-slow-disks-cost-a-try.md) in 0.7, but for 3741 |
+| 3604 | Loss | [Fixed](../bugs/3604-idle-worker-kills-its-next-job.md) in 0.7 |
+| 3605 | Hang | [Open](3605-followers-starve.md); one fix was tried, and was unstable |
+| 3620 | Loss | [Fixed](../bugs/3620-slow-uplinks-lose-states.md) in 0.7, though such a wave is still slower than in 0.6 |
+| 3621 | Loss | [Fixed](../bugs/3621-finishes-wait-past-the-maximum-age.md) in 0.7 |
+| 3622 | Loss | [Fixed](../bugs/3622-stall-at-a-notice-drops-states.md) in 0.7 |
+| 3623 | Wrong answer | [Fixed](../bugs/3623-late-shared-reads-count-as-fresh.md) in 0.7 |
+| 3624 | Other | [Fixed](../bugs/3624-slow-savers-cost-tries.md) in 0.7 |
+| 3626 | Other | [Fixed](../bugs/3626-distant-burst-of-takes.md) in 0.7 |
+| 3627 | Loss | [Fixed](../bugs/3627-starved-node-drops-states.md) in 0.7, though such a wave is still slower than in 0.6 |
+| 3640 | Other | [Fixed](../bugs/3640-time-out-prints-a-panic.md) in 0.7; other testers numbered it 3600 and 3625 |
+| 3641 | Wrong answer | [Fixed](../bugs/3641-edited-sd-file-is-loaded-twice.md) in 0.7 |
+| 3642 | Wrong answer | [Fixed](../bugs/3642-repeated-saves-look-healthy.md) in 0.7 |
+| 3643 | Other | [Fixed](../bugs/3643-second-user-in-a-sticky-folder.md) in 0.7 |
+| 3644 | Other | [Fixed](../bugs/3644-status-misses-dead-backups.md) in 0.7 |
+| 3645 | Hang | [Fixed](../bugs/3645-hung-credential-process.md) in 0.7 |
+| 3646 | Other | [Fixed](../bugs/3646-sd-item-with-an-arrow-and-a-unit.md) in 0.7 |
+| 3647 | Hang | [Fixed](../bugs/3647-backups-of-a-lost-cluster-never-end.md) in 0.7 |
+| 3648 | Wrong answer | [Fixed](../bugs/3648-drain-repeats-rows-from-copied-folders.md) in 0.7, but for a recovery of another bag's shard, which has no case |
+| 3649 | Loss | [Fixed](../bugs/3649-rehearsal-takes-over-an-old-history.md) in 0.7, but for a backup by the program of 0.6 or through its nodes |
+| 3650 | Other | [Open](3650-restart-forgets-a-vouch.md), and worse than 0.6 |
+| 3651 | Other | [Partly fixed](../bugs/3651-delays-are-billed-as-the-end.md): the advice is right, and the booking is not |
+| 3660 | Wrong answer | [Fixed](../bugs/3660-deposed-leader-repeats-a-named-take.md) in 0.7; it was shown only in a unit test |
+| 3661 | Hang | [Fixed](../bugs/3661-streaming-watch-misses-a-new-leader.md) in 0.7; it was shown only in a simulation |
+| 3662 | Hang | [Fixed](../bugs/3662-short-tries-of-a-wide-update-never-end.md) in 0.7 for updates that may create their tuple |
+| 3663 | Hang | [Fixed](../bugs/3663-probes-queue-for-the-turns-of-crowds.md) in 0.7 |
+| 3680 | Hang | [Fixed](../bugs/3680-backup-starts-over-while-spaces-change.md) in 0.7 |
+| 3681 | Other | [Fixed](../bugs/3681-slow-rates-of-wide-bags-load-the-cluster.md) in 0.7 |
+| 3682 | Other | [No bug](../bugs/3682-later-under-a-rate.md) |
+| 3683 | Other | [Partly fixed](../bugs/3683-each-setting-slows-every-change.md): thousands of settings still slow the next, which has no case |
+| 3690 | Other | [Fixed](../bugs/3690-lost-job-starts-after-its-reads.md) in 0.7 |
+| 3691 | Other | [Fixed](../bugs/3691-healthy-copy-is-replaced.md) in 0.7, by the model; it has not run at full size |
+| 3692 | Hang | [Fixed](../bugs/3692-python-child-forgets-its-workers-nodes.md) in 0.7 |
+| 3700 | Other | [Fixed](../bugs/3700-pacer-hangs-up-on-a-reader.md) in 0.7 |
+| 3701 | Other | [Fixed](../bugs/3701-waiting-takes-outgrow-their-stacks.md) in 0.7 |
+| 3702 | Hang | [Partly fixed](../bugs/3702-vouching-waits-for-an-old-disk.md): `status` gives the way out |
+| 3703 | Other | [Fixed](../bugs/3703-child-is-stopped-before-its-shell.md) in 0.7 |
+| 3720 | Other | [Fixed](../bugs/3720-refused-backup-raises-the-version.md) in 0.7 |
+| 3721 | Wrong answer | [Fixed](../bugs/3721-rebuilt-index-ends-with-a-misdated-instant.md) in 0.7 |
+| 3722 | Other | [Fixed](../bugs/3722-frame-is-refused-for-its-index.md) in 0.7 |
+| 3740 | Loss | [Fixed](../bugs/3740-rotation-counts-as-a-death.md) in 0.7; the run that suggested it was not repeated |
+| 3741 | Other | [Open](3741-jobs-pays-for-a-wait-at-its-maximum-age.md) |
 | 3541 | Other | [Fixed](../bugs/3541-resumes-yield-to-steady-saves.md) in 0.7 |
 | 2990, 2991 | Other | [Open](../checks/record-of-the-release-0.6.md#the-checkers-own-mistakes), in the second checker only |
 | 2920 | Hang | [Fixed](../bugs/2920-new-processes-outlast-an-urgent-jobs-delay.md) in 0.6 |
@@ -246,8 +291,8 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1830 | Hang | [Fixed](../storage/a-full-server.md) in 0.6, but for 2470 |
 | 2470 | Hang | [Open](../storage/a-full-server.md#the-lag-that-was-not-kept); a patch exists, and has a price |
 | 2620, 2621 | Hang | [Fixed](../requests/oldest-first.md#the-breaches) in 0.6 |
-| 1831 | Hang | [Open](1831-waiters-on-a-wide-bag.md) |
-| 2342 | Hang | [Open](2342-wrong-after-outlasts-its-worker.md) |
+| 1831 | Hang | [Partly fixed](../bugs/1831-waiters-on-a-wide-bag.md): its case passed two of eight runs on busy cores |
+| 2342 | Hang | [Partly fixed](2342-wrong-after-outlasts-its-worker.md): the corrected worker ends, and a `wait` names the stage but stays held |
 | 2343 | Hang | [Fixed](../bugs/2343-nested-errors-take-ever-longer.md) in 0.7, but for calls that crash |
 | 2344 | Other | [Open](2344-tight-process-limit-dumps-stacks.md) |
 | 93 | Loss, Wrong answer | [Open](93-clones.md); it has no fix |
@@ -257,14 +302,14 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 531 | Wrong answer | [Open](531-state-that-a-copy-cannot-see.md); it has no fix |
 | 88 | Hang | [Open](88-dead-node-and-power-cut.md); a fix was undone, since it lost data |
 | 89 | Hang | [Open](89-named-open-takes-wait.md) |
-| 171 | Hang | [Open](171-five-replicas-break-the-bound.md) |
+| 171 | Hang | [Partly fixed](171-five-replicas-break-the-bound.md): moves are shorter and reads resume, but busy servers still pass the bound |
 | 641 | Hang | [Open](641-wide-updates-stall.md) |
 | 1009 | Hang | [Open](1009-named-takes-wait-for-the-home.md) |
 | 1213 | Hang | [Open](1213-script-waits-for-its-witness.md) |
-| 1387 | Hang | [Open](1387-report-waits-behind-a-refused-result.md) |
+| 1387 | Hang | [Partly fixed](../bugs/1387-report-waits-behind-a-refused-result.md): the last job starts, and a `wait` for the members [still waits](1387-report-waits-behind-a-refused-result.md) |
 | 1424 | Hang | [Fixed](../bugs/1424-cancel-stops-at-groups-beside-a-dead-shard.md) in 0.7 |
 | 1216 | Other | [Open](1213-script-waits-for-its-witness.md) |
-| 1660 | Other | [Open](1660-claims-pass-the-memory-with-cgo.md) |
+| 1660 | Other | [Fixed](../bugs/1660-claims-pass-the-memory-with-cgo.md) in 0.7 |
 | 941 | Loss | [Fixed](../bugs/941-background-process.md) in 0.6 |
 | 1191 | Loss | [Fixed](../bugs/1191-silent-tcp-balancer.md) in 0.6 |
 | 457 | Wrong answer | [Fixed](../bugs/457-stage-that-02-finished.md) in 0.6 |
