@@ -41,6 +41,8 @@ The operations, and the path that a request takes.
 | [quotas](requests/quotas.md) | [Partly replaced](requests/one-policy.md) | What a space's size is, and what a quota refuses. |
 | [reads-beside-steering](requests/reads-beside-steering.md) | Current | Scans that see each tuple once while others are moved or updated. |
 | [refusals](requests/refusals.md) | Current | A refusal is a named request's answer for good. |
+| [trails](requests/trails.md) | Current | A move without a cursor is short, and a named take's retry follows its last try. |
+| [reads-that-outlive-a-try](requests/reads-that-outlive-a-try.md) | Current | A read's work at a shard is kept for its retry, and its answer is not. |
 | [shared-tuples](requests/shared-tuples.md) | Current | Reading the parameter and the best score without a round trip for each job. |
 | [shares](requests/shares.md) | Current | One budget for bulk work, so that small requests stay quick. |
 | [steps-of-moves](requests/steps-of-moves.md) | Current | Moves, cancels and requeues on all shards at once. |
@@ -58,6 +60,7 @@ What the servers do for claims, saves, groups and a campaign's end.
 | Entry | State | Subject |
 |---|---|---|
 | [a-copy-only-helps](jobs/a-copy-only-helps.md) | Current | No save waits for a second copy, and only a newer save deletes a state. |
+| [further-copies](jobs/further-copies.md) | Current | A copy that is far behind goes on beside the next. |
 | [cut-links](jobs/cut-links.md) | Current | A silent worker keeps its jobs for some minutes. |
 | [fan-in](jobs/fan-in.md) | [Partly replaced](jobs/members-are-never-taken.md) | Groups of jobs, with a last job that waits for the others. |
 | [held](jobs/held.md) | Current | Listing who holds each job, and taking one back. |
@@ -210,6 +213,7 @@ One bag on many shards.
 | Entry | State | Subject |
 |---|---|---|
 | [dealing-jobs](wide/dealing-jobs.md) | Rejected | Moving a home's waiting jobs to the other shards. It has [a patch](wide/dealing-jobs.patch). |
+| [crowds-of-waiters](wide/crowds-of-waiters.md) | Current | Thousands of waiters ask their shards in turns. |
 | [growth](wide/growth.md) | Current | Keeping a job's cost the same on any size of cluster. |
 | [running-messages](wide/running-messages.md) | Current | An update that waits holds up no later message. |
 | [wide](wide/wide.md) | Record | Claims, 24 servers and 1,000 processes, before bags widened by themselves. |
@@ -291,6 +295,7 @@ The fault tests, and each independent check or review with what it found.
 | Entry | State | Subject |
 |---|---|---|
 | [ageing](checks/ageing.md) | Record | Ninety minutes of a campaign with saves, backups and restarts, and what grew. |
+| [python-misses-an-early-sign](checks/python-misses-an-early-sign.md) | Record | A lead from a test that failed by chance. |
 | [audit-of-silent-faults](checks/audit-of-silent-faults.md) | Record | A second check of the fixes for lost data and silent campaigns. |
 | [breaking-backups-and-rates](checks/breaking-backups-and-rates.md) | Record | A try at breaking continuous backups, rates and timed pauses. |
 | [breaking-saves](checks/breaking-saves.md) | Record | A try at breaking saves, notices and second copies. |

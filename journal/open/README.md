@@ -139,7 +139,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3189 | Other | [Fixed](../bugs/3189-status-misses-a-missing-program.md) in 0.7 |
 | 3190 | Other | [Partly fixed](../bugs/3190-small-faults-of-the-dashboard.md): a lone job of another name than `job` is still plotted as a score |
 | 3200 | Other | [Fixed](../bugs/3200-rigs-draw-the-same-subnet.md) in 0.7 |
-| 3201 | Other | Open, and untouched: `TestShortForm` breaks its bound on busy cores, and `TestBuckets/lost_site` and `TestARollingUpgrade` have each failed once with no known cause |
+| 3201 | Other | Open: `TestShortForm` breaks its bound on busy cores, and `TestBuckets/lost_site` and `TestARollingUpgrade` have each failed once with no known cause |
 | 3202 | Other | Open, and untouched: earlier checks that were loosened after they had failed, or that lost what they covered |
 | 3203 | Other | Open, and untouched: seven older cases test nothing since their HTTP takes lack an ID, and four have no verdict on 0.6 |
 | 3300 | Loss | [Fixed](../bugs/3300-power-cut-empties-a-token.md) in 0.7 |

@@ -13,6 +13,8 @@ This began at 8aa5356f, which is release 0.6, with 133 new bugs from testers and
 | All loads compare their rows alike | 3101 to 3103, 3116 to 3118 | [one-rule-for-loads](../files/one-rule-for-loads.md) |
 | A request names its space | 3133, 3134, 3138, and most of 3152 | [late-requests](../requests/late-requests.md) |
 | A refusal is a name's answer for good | 3301, 3302 | [refusals](../requests/refusals.md) |
+| No guess gives a state up | 3620, 3622, 3627 | [waves-of-saves](../speed/waves-of-saves.md) |
+| A run that is owed an answer at its stop loses no try | 3601 to 3603 | [whose-fault](../workers/whose-fault.md) |
 
 ## Promises that changed
 
@@ -42,7 +44,7 @@ This began at 8aa5356f, which is release 0.6, with 133 new bugs from testers and
 | 3136, 1424 | A cancel's count can be short: 60 of 80 in the case of 3136. |
 | 3145 | While shards are down, a wide bag gets only the live shards' part of its rate. In a partition, each side may start the one job beyond the rate. |
 | 3146 | A move is refused at its target's quota. |
-| 3149, 3381 | A last page can be asked for again after 10 s only for the latest 16 finished scans of a bag. |
+| 3149, 3381 | A last page can be asked for again after 10 s only while its shard keeps its leader. |
 | 3186 | `follow` cancels a worker that was held by hand. |
 | 3301, 3302 | A name keeps `wrong_tag` and the refusals of members and saved jobs. A drain of 0.6 that meets one stays refused. |
 | 3322 | A run at its maximum age fails or is released, and its result is dropped. |
@@ -50,15 +52,21 @@ This began at 8aa5356f, which is release 0.6, with 133 new bugs from testers and
 | 3410, 3412 | Reloading a copied module is refused, and so is a spawned pool that draws from the program's generator. |
 | 3442 | A program that reads a pipe and maps its state cannot save, though it could in 0.6. |
 | 3152 | A plain HTTP write or take gets 503 from a node that had not heard of its space. |
+| 2342 | Only a loop's own `--after` says what feeds its pattern. |
+| 3500, 3662 | A named move runs on for up to 30 s after its time-out, and a creating update for 5 s. |
+| 3601 to 3603 | A frozen worker's job returns 3 s past its maximum age. A job that hangs in calls of over 0.5 s each is never parked. |
+| 3648, 3649 | A drain refuses a cluster whose recovery lost its last takes, and a history of 0.6 refuses a cluster that was ever recovered or moved. A branch is sent and stored at version 6 too, against the rule of version 7. |
+| 3691 | A job can have six runs at once. |
+| 3740 | A revoked worker's jobs return after six leases, and not one. |
 
 The work on speed has changed these, although it was meant to weaken none. A second reader listed them.
 
 | Change | Why |
 |---|---|
-| After a notice, a job can go back without its newest large state. | That state could not have been stored in time. |
+| After a notice, a job can go back without its newest large state. | Its deadline has passed, with over 128 MiB ahead of it. |
 | After slow replies, a client can take 3.9 s to leave a frozen node, and not 0.65 s. A loop leaves a dead shard after up to 5 s, or 30 s in a deep overload. | Fewer pings and requests |
 | `Connect` has no limit while a node shows that it is crowded. | No worker ends in a boot. |
-| A result behind an unanswered request waits for up to half a job's length, or twice the silence so far. Reads that are repeated together count as fresh however long that took. | Fuller requests |
+| A result behind an unanswered request waits for up to half a job's length, or twice the silence so far. | Fuller requests |
 | An orderly stop can take 10 s longer, a slow node is relieved gradually, and a moved worker's claims last 0.25 s longer. | Restarts |
 | A replaced value's room can be freed an hour late while the disk has room. | Small saves |
 | After over 8,000 returned jobs, one may go to the back after 9 comebacks, and not 16. | Waves |
@@ -69,7 +77,7 @@ Only the figures given here were measured, mostly once and on busy cores. The fi
 
 | Bugs | Cost |
 |---|---|
-| 3000 to 3006, 3014 to 3016 | In the model of a campaign's end, "half idle, late hangs" went from 1.68 to 1.90 longest jobs, and **"a tenth hang late" from 1.79 to 3.77.** One small run of the simulations lost 7.84% against 7.67%. Libraries of 0.6 are not relieved on a slow machine. |
+| 3000 to 3006, 3014 to 3016 | In the model of a campaign's end, "half idle, late hangs" went from 1.68 to 1.90 longest jobs, and "a tenth hang late" from 1.79 to 3.77, which 3691 has brought back to 1.90. One small run of the simulations lost 7.84% against 7.67%. Libraries of 0.6 are not relieved on a slow machine. |
 | 3008, 3035 | A held save, or a result beside a native handler, is stored a second later. Each Python job makes one more system call. |
 | 2461 | A resumed state is copied once more on the local disk. |
 | 3019 | Each put under a worker asks that worker first, and sends any waiting state. With `--state-file` that takes 0.1 to 2 s. |
@@ -97,6 +105,12 @@ Only the figures given here were measured, mostly once and on busy cores. The fi
 | 3443, 3450 | With all nodes silent, a run is excused only after some seconds. Time at one frozen node counts towards a time limit, and a job that never reaches a second cluster loses a try. |
 | 3447 | With one healthy worker, a bad job on a hung machine takes up to 32 times as long to be parked. |
 | 3460, 3461 | A good job that has lost a try can lose the rest to a restarted broken worker. A worker that asks Slurm for too many nodes is awaited for ever, with its reason in the log. |
+| 1831 | Searches that ask every shard start at about 640 patterns a second for each node, if sites are 50 ms apart. |
+| 3045 | A fleet that waits for a parameter claims each job again every 10 s. |
+| 3601 to 3603 | A stop can come 0.75 s late. Each client of a job opens one more socket, and each call stores its context. |
+| 3620, 3622, 3627 | A wave that is too large hands its jobs back at the deadline and not before, and stores 1,725 states of 2,400 for 1,227. Slow links take 10 s where 0.6 took 8.7, and a starved node 15 to 17 s for 10 to 13. |
+| 3680 | A backup's try after a change of the catalog pauses clients for three round trips. |
+| 3691 | With a tenth of all machines hung, copies cost **1.12%** of the bill in the model, which is over the aim of 1%. |
 
 ## Which fixes a tester has tried
 
@@ -110,11 +124,19 @@ Three testers searched for new bugs, and found 3300 to 3348. Five more then trie
 | Jobs, at 21775904 | Saves, second copies, restart files and the cluster's trouble, also with 0.6's workers and nodes | Python's libraries, 3009, 3013, 3032, 3034, 3324 | 3440 to 3449 |
 | The later fixes, at 115abbf0 | 3145, 3186, 3321, 3322 | 3187, 3188, 3303, 3323, and late copies for 3301 | 3460 to 3462, of which two were new since 0.6 |
 
-Two more tried later work. One had 3152, 3442, 3445, 3449, 3402 and 3408 at 5d274d81, and found 3520 to 3528, of which seven were caused by those fixes. The other had the storage of saves at e1ac9a17, and found 3540 to 3542, all new, but no lost or damaged state. **No tester has tried** the mends of those twelve, 3164 to 3167, or the changes to the worker loop, the sessions, the fair queue and followers' applying.
+Two more tried later work. One had 3152, 3442, 3445, 3449, 3402 and 3408 at 5d274d81, and found 3520 to 3528, of which seven were caused by those fixes. The other had the storage of saves at e1ac9a17, and found 3540 to 3542, all new, but no lost or damaged state.
+
+Three testers then attacked the faster system, at d5179633 and 1e215515.
+
+| Part | What held | Found |
+|---|---|---|
+| A record of requests, against the promises | No lost or doubled tuple, result or save in 1,006,110 requests under 127 faults, or in 49 campaigns in one space. Scale, clocks, recovery, backups, upgrades, security, files and futures were not covered. | 3601 to 3605 and 3640 |
+| Clients at their limits | 3.7 million jobs and 1.2 million takes counted once under restarts, freezes and starvation. | 3620 to 3627, of which seven came from the work on speed |
+| The operator's tools | Three upgrades of 0.6 under load, drains of 350,000 rows, ten recoveries, and the fixes of 3114, 3180 to 3182, 3185, 3342, 3343, 3346 and 3347 | 3640 to 3651 |
 
 Of a hundred everyday Python programs, 98 agreed with a plain run, one was refused, and one was parked. That was 3400, and it passes now.
 
-**No tester's report covers** 3180 to 3185, 3189, 3190, 3200, or the other fixes of the finds from 3300 on. Nobody has tried to break most of those from 3380 on.
+**No tester's report covers** 3097, 3113, 3183, 3184, 3190, 3200, 3344, 3345, 3348, 3381 to 3384, or most fixes from 3421 to 3431 and from 3520 to 3528.
 
 ## Checks that failed
 
@@ -124,7 +146,7 @@ Of a hundred everyday Python programs, 98 agreed with a plain run, one was refus
 | Python's cases of this and earlier releases | Two of 102 failed on busy cores, `printing_thread_hangs_work` and `children_outlive_killed_supervisor`. Each passed once alone. Nine were left out. |
 | `test_saves.py` and `test_requeue.py` | 33 errors in setup, whose message was not kept. All 34 passed later. |
 | `TestSickFleet` | One of 200 seeds had not ended after 30 minutes. The waits were then made to double more gently. **The test was changed too,** so that its hung workers stopped asking after three minutes, and it had 45. A second reader found that weaker, so both changes to the test are undone. It passes 200 seeds. |
-| A new row of `verdicts.json` | It parked 10 of 60 jobs. **Its idle worker now polls every 10 ms,** and not every 5 s, as [3321](../bugs/3321-restarted-panics-park-good-jobs.md) tells. **A second reader found it weaker, and it is not mended:** idle broken workers still poll every 5 s, so the healthy one nearly always wins. Both simulators should serve idle slots in the order in which they began to wait. |
+| A new row of `verdicts.json` | It parked 10 of 60 jobs. **Its idle worker now polls every 10 ms,** and not every 5 s, as [3321](../bugs/3321-restarted-panics-park-good-jobs.md) tells. A second reader found it weaker. Both simulators now serve idle slots in order, without that poll. The old rule then parked 5 of 60 jobs, and was mended. |
 | `test_a_worker_that_was_cut_off_starts_none_of_its_lost_jobs` | Eight of 16 runs failed, since one take got 512 of 2,000 jobs, as it may. The test now empties the bag. Why the size varies was not traced. |
 | `TestASaveWhoseClaimEndsDuringItsUploadSaysSo`, `test_on_finish_hears_of_stored_and_lost_results` and the check of the journal's links | Each failed on the main branch for some minutes. The first had a real cause, which was fixed. The second was rewritten for 3322. |
 | Builds | Files vanished from Go's shared cache at least five times, and one more build failed for an unknown reason. |
@@ -138,8 +160,16 @@ Of a hundred everyday Python programs, 98 agreed with a plain run, one was refus
 | `.ci/run`, uncached, at ca52d90d | **Three tests of the simulation failed,** so the fault checks were skipped. One lacked the name of a new operation. The others had passed by their seeds' luck, and **were changed after they failed:** see [3500](../bugs/3500-short-tries-go-on.md) and [3501](../bugs/3501-leaving-nodes-move-shards-twice.md). |
 | `TestLostRunsAreStopped`, `TestSickFleet` and `TestRatesAndTags` | Each missed a rare event or a bound on some seed when followers were applied off the loop in half of all simulated nodes. They run without that, as before, and depend on their seeds too. |
 | `TestSixThousandClientsReturnToARestartedNode` | Its build failed once, since files had been deleted from Go's cache to free the disk. |
-| `.ci/run`, uncached, at 1a493426 | **`cli.TestSavedProgress` failed by chance.** It expected three runs of a job, but a worker that has finished nothing may hand a failure back for no try. That happened in 5 of 96 runs, and in 1 of 128 at 522e53ee. **The test was changed,** and now compares each state with the runs that it counts. It passed 128 times, and has had no second reader. |
+| `.ci/run`, uncached, at 1a493426 | **`cli.TestSavedProgress` failed by chance.** It expected three runs of a job, but a worker that has finished nothing may hand a failure back for no try. That happened in 5 of 96 runs, and in 1 of 128 at 522e53ee. **The test was changed,** and now compares each state with the runs that it counts. It passed 128 times, and a second reader found it as strict about saves. |
 | The case of 3403 | It still fails, at 0.226 s against 0.2 s. |
+| CI at d5179633 | **Two tests failed by chance,** which were [3700](../bugs/3700-pacer-hangs-up-on-a-reader.md) and [3701](../bugs/3701-waiting-takes-outgrow-their-stacks.md). Neither failure was reproduced, so their causes are inferred. |
+| The record of requests at 1e215515 | Of eleven runs, **four failed and one was ended.** Two failed by the harness's mistakes, one by the slowness of a race build, one showed 3740, and the last 3605. Two failed requests were not read. |
+| The case of 641 | **It still fails,** with 30 stalls of up to 7.5 s on five busy cores. |
+| The case of 1831 | **It passed two of eight runs** on three busy cores. |
+| Two fault checks on five busy cores, during the work on 171 | **Both passed 5 s:** 8.3 s with five replicas, and 5.1 s for an emptying with three (seed 259884842), which was not traced. |
+| Two new tests of the simulation | **Both were loosened after they had failed.** Round trips just after a fault may take twice the calm budget, or three times for moves between spaces. Unused quotas may double the idle traffic, where the old code had 4.8 times. |
+| `TestAMachineThatHangsUntilTheMaximumAgeIsJudged` | It failed once. An inferred cause was mended. |
+| The copied programs on Python 3.10 | One of 559 failed, which was [3560](../bugs/3560-enum-on-python-310.md). All passed on 3.14. |
 | The case of 3340 | It is outdated, since it expects version 7 beside an old `backup --every`. An amended one passes. |
 | Older cases that cancel over HTTP without `space_id` | At least four now get status 400. The project's own three files were amended, and not run again. |
 
@@ -147,11 +177,11 @@ Of a hundred everyday Python programs, 98 agreed with a plain run, one was refus
 
 This is what the fixers report. Each ran the tests of its own packages, and chosen ones of the others.
 
-- A long fault check of 30 minutes. One of five minutes passed at dfb56383, with default settings and Python (seed 1099775917): 1,366,118 requests under 36 faults, with a longest stall of 2.6 s.
+- A long fault check of 30 minutes. One of five minutes passed at dfb56383, with default settings and Python (seed 1099775917): 1,366,118 requests under 36 faults, with a longest stall of 2.6 s. One of 12 minutes passed at d5179633 with five replicas on seven nodes (seed 224890678): 2,606,844 requests under 125 faults, with a longest stall of 4.7 s.
 - `models/check.sh` as a whole, and most of the cases of earlier releases' bugs. [The timings](../speed/cost-of-the-fixes-of-07.md) leave out the last fixes.
 - The planted bugs for rules 1 and 2 of the servers, the fault check's filled disks and lowered replicas, and the matrix of each worker and command across an outage, a full disk and a quota.
 - Most planted bugs. They still apply, but `copys-failure-costs-a-try` was rewritten and not run.
-- A record of requests by an independent tester on the fixed code.
+- A record of requests by an independent tester after the fixes from 3560 on. The main job has not run at full size since them, and `saves.pml` with four runs sets no copy aside.
 - Spin models of the new messages of 3032 and 3044, of the step of 3428, of the floor of 3380, and of the tentative saves and free giving up of 3440 and 3447. The simulation has no broken workers.
 - PyTorch's test is skipped in CI, and conda's SA scorer had a stand-in folder. The saves of 20 KB were not timed again after 3162.
 - The tests of 3043 and 3341 were not seen to fail without their fixes, nor were the Python tests of 3101 and of tensors, or the bill's part of 3182. Those of 3046, 3098, 3110, 3426, 3428 and parts of 3190 failed on the old code at an earlier step than their own.
@@ -168,7 +198,7 @@ This is what the fixers report. Each ran the tests of its own packages, and chos
 | Saves and copies: `stored_saves_test.go`, `second_copies_test.go`, `httpapi/saves_test.go`, the checker's `resumes`, `faultcheck/load/saves.go` | As strict |
 | `sim/stragglers_test.go` | **Weaker:** one test checked six moves of a late job, and then only one. A new test checks seven, as its second reader asked. |
 | `order_test.go`, `retries_test.go`, `leaving_early_test.go` | As strict. The last overwrote one error, and now checks it. |
-| Five replicas after a power cut | **One scenario was dropped,** which hid 3380, whose test has it again. `four-return` does not check that the four wait. |
+| Five replicas after a power cut | **One scenario was dropped,** which hid 3380, whose test has it again. `four-return` now checks that the four wait. |
 | The removal of a leader, and a cancel beside a dead shard | As strict |
 | Six expectations of `test_copies_agree.py` | Four are stricter. "The type of a set" and "the order of sets" were weaker, and have been made strict again. |
 | The planted bug `edit-seen-only-by-the-first-row` | The old one was not caught even in 0.6, and the new one is |
@@ -176,23 +206,22 @@ This is what the fixers report. Each ran the tests of its own packages, and chos
 | `rig/backup_fault.go` | It missed a failed backup that empties its folder, and has been mended |
 | The tests of histories and of drains' exit codes, the checker's `history.go`, the dashboard's label, the version in a peer's greeting, and the Python tests of parsing in turns and of a worker that was cut off | As strict, or stricter |
 | `TestABadBackupIsRefused`, `overlap_test.go` | They had lost a truncated index and a repeated chunk, which are checked again |
-| The simulation's `longestGathering`, and `TestATailInABusyClusterGathersAllResultsButTheLast` | **Weaker,** since they follow the longer waits. The first misses a calm loop that gathers too long. |
+| The simulation's `longestGathering`, and `TestATailInABusyClusterGathersAllResultsButTheLast` | They were weaker. The first again catches a calm loop that gathers too long, and the second has its two checks back, at the documented wait. |
 | `TestHeldCallsGoByTheSharesOfTheirSpaces` | It was overwritten by mistake, and is restored. |
 | `bench overload` | It has four collectors, since one fell millions of results behind. |
-| `backupsToABucket`, the question before a drop | **Weaker, and not mended.** Nothing now kills a bucket's first backup at its index, or drops an empty space on a terminal. |
+| `backupsToABucket`, the question before a drop | They were weaker, and are restored. |
 | `test_on_finish_hears_of_stored_and_lost_results` | It was weaker. A new test checks that `on_finish` is silent at the maximum age. |
 
 ## Leads without a case
 
-- `loop.renewReads` waits without checking its job's claim, so after a long outage a job whose claim has gone may start.
-- An election that outlasts a large state's deadline may give that state up.
 - `cluster.replica` does not pass `LastWeight` on, so `consensus.Weigher` never acts in a real node.
-- Under a rate of two a second, two jobs that said "later" seemed to take every start from four fresh ones.
-- A Go call whose own short deadline gives `outcome_unknown` is excused as the cluster's trouble.
-- 300 idle wide bags with a rate of one an hour took 1.17 cores against 0.70, since each borrows from every shard. A shard that stood in for a bag's home may start an extra job in a later outage.
+- A shard that stood in for a bag's home may start an extra job in a later outage.
+- A Go write whose own short deadline gives `outcome_unknown` is excused as the cluster's trouble.
+- An overloaded loop may log that its reads have no match, though they have.
+- `recover` says "nothing to recover" while shards wait to be vouched for, and a waited save books an outage as saving.
+- On a node of under 256 MiB, takes of 1 MB tuples stop for up to 3.5 s at each checkpoint.
 - A restart file that meets an output's rotation is refused for good.
 - After a move that was given up, `status` still said that a shard had one replica less.
-- `.FILE.drained` in a sticky folder may stop a second user's drain. A rebuilt index would take an instant that 0.6 misdated for the latest.
 - With all leaders on one node, one wrong clock refuses every backup.
 - An old `backup --every` that begins just as the version rises is refused, and its drains wait.
 - A call that uses `optparse` once saw an earlier call's arguments, and a negative NaN once lost its sign.

@@ -168,7 +168,7 @@ In the last run the logs took 29.0 GB, which is the bytes of 4,830 states on thr
 - **A wave writes each state twice.** In the last run every disk wrote 393 to 426 MB/s, half of it for checkpoints, and the neighbour waited behind that. Putting the second write off mended both, but [could wedge a node](waves-of-saves.md), and was undone. It needs room that is really held.
 - **The slowest server sets a wave's pace,** since pieces scatter evenly. A state crosses the network 3.8 times, so 12 GB is 7.7 GB into each server, or 385 MB/s for 20 s. These machines' tunnels carry about that at best.
 - **One half-speed server still holds up three million slots.** Its loop fills, and its shards keep their share of the jobs.
-- **A healthy copy of one of the longest jobs is probably replaced** at one and a half late ages, seconds before its end. That fits both runs of the main job, but the runs of those jobs were not traced. Release 0.6 gave up the slow holder instead, which could stop a healthy run. Waiting longer would lengthen the end beside hung machines, so the cure is a third run that replaces none.
+- **A healthy copy of one of the longest jobs is probably replaced** at one and a half late ages, seconds before its end. That fits both runs of the main job, but the runs of those jobs were not traced. Release 0.6 gave up the slow holder instead, which could stop a healthy run. Waiting longer would lengthen the end beside hung machines, so the cure is a third run that replaces none. The model has since [confirmed that, and it is mended](../bugs/3691-healthy-copy-is-replaced.md).
 - **The end is nearly all of the loss.** Machines are paid for until their own last job ends.
 - A bag of under a million jobs still has one leader. [Dealing jobs out](../wide/dealing-jobs.md) was not tried on separate machines, since the home's node had only 7% more loop time in the main job.
 
