@@ -27,3 +27,19 @@ Before, some shard moved two or three times in seven of these eight changes. Now
 |---|---|
 | Even out no leaderships until all replicas have moved | That may take an hour, and a node that restarted meanwhile would lead nothing. |
 | Pin a shard once it has moved | The counts would stay uneven for good in the cases above. |
+
+## Many nodes at once
+
+These count the shards that moved again when three nodes became nine and then three ([3501](../bugs/3501-leaving-nodes-move-shards-twice.md)). The test allows four.
+
+| Design | Seeds | Joins: mean, and most | Removals: seeds with any, and most |
+|---|--:|--:|--:|
+| Before | 12 | 1.6; 3 | 3; 8 |
+| A leader waits while its heir is leaving too | 32 | Most 4 | 4; 10 |
+| [It passes over all successors that are leaving](hand-overs-wait-for-an-heir.patch) | 20 | 1.8; 3 | 4; 8 |
+| The plan waits for further joins and leaves | 40 | 1.7; 5 | 0 |
+| **And it first tries the hand-overs that are for good** | 100 | 0.8; 4 | 0 |
+
+**My wrong guess** was that the leader could mend it alone. By the time that it waits, its leaving successor has a vote in a joint membership. The next plan gives that successor up, and [the way back](joint-memberships.md#the-way-back) takes an election, which a leaving node often won.
+
+Five of the 100 seeds reach the bound in their joins, so some further seed may pass it. To end that, the plan of replicas would have to give each newcomer replicas of shards that have yet to move.

@@ -217,3 +217,39 @@ One run traced the rounds of each request that took over 2.5 s. It had seven nod
 | The `circling` waits | They were late again after `moved-folder`, for 8.1 s. A wait needs two rounds for its probe, and mostly a third for its counts. In the record of seed 1983014240, the late ones were HTTP's: a count took up to 1.2 s on average in those seconds, so three rounds would not fit a try of 2 s. The record has no single tries. The libraries' waits for the same jobs had ended up to 12 s before. | Nothing. A probe's rounds cannot soundly outlive a try. **Left to try:** send the counts together with round two, and shorten the rounds after `moved-folder`, when replicas that have lost entries are being filled again. |
 
 An untraced run at 555411f4 had three replicas, `--jobs 300 --ops 1000` and seed 259884842, on the same five cores. **It broke the bound after 100 s,** when an emptying of a space took 5.1 s during `replace`. That was not traced, and the audit found nothing else. The case was not run.
+
+## The short form on four cores
+
+**It still fails there, in three runs of three,** and always in its cluster with small thresholds, while another cluster shares those cores. Traces of held calls and of turns led to [3670](../bugs/3670-loads-drain-one-in-each-round.md) and [3671](../bugs/3671-busy-node-keeps-its-shards.md). No large `out` has been the latest request since.
+
+These are all the runs, on four cores of a machine whose load was 50 to 85. None reported a loss or a wrong answer. The traced ones had only the first two clusters and `--max-stall 60s`, and those that were stopped had no audit.
+
+| Build | Run | Longest stall with the usual thresholds, s | With small ones | What was latest there |
+|---|---|--:|--:|---|
+| d5179633 | Traced and profiled, stopped | Over 8 | Over 14 | Large outs, and HTTP's `inp` and `top` |
+| 3671, and the trickle of loads | Traced beside a compiler, stopped | Over 5 | Over 11 | HTTP's moves, `rdp` and `inp`. Small calls were held for 10 s. |
+| All of 3670 | Traced beside tests | 6.9 | 40.4 | HTTP's `inp` and `top` |
+| 4846d84f | Traced, stopped near its end | Over 6 | Over 32 | The same, in `greedy-clients` and `vary-replicas` |
+| The same | Only those two faults, with stacks of long turns | 3.9 | 7.9 | |
+| ec0cd8de | `TestShortForm`, seeds 3103511056 and 4060932166 | 4.2 | **Failed:** 6.3 | An HTTP `top` of the steady bag |
+| The same | Seeds 3619397173 and 670666624 | 3.8 | **Failed:** 7.8 | HTTP's `inp`, `top` and `in`, and a move |
+| The same | Seeds 4172691191 and 497470287 | 2.8 | **Failed:** 6.2 | An HTTP move, and a move of the library |
+| The same | The cluster with small thresholds alone, seed 4134440933 | | Passed: 3.5 | |
+
+The other two clusters passed all three runs, with up to 2.5 s. The stalls of those three runs were not traced. The two longest stalls came after the fixes, in runs that went on to more faults, so it is not ruled out that windows which grow sooner lengthen a hop.
+
+**What is left is turns of 100 to 600 ms on a node that gets a third of a core.** In 125 of 130 samples of such turns, the loop was ready to run and waited for no lock or disk. A fifth of them were in Pebble's look-ups, from many callers. Any request of ten hops then breaks the bound.
+
+The nodes' profile is flat, and nothing was removed for it. The shares overlap.
+
+| Work | Share, % |
+|---|--:|
+| System calls, of which opening files is a third | 23 |
+| Collecting, and allocating | 9, and 9 |
+| Seeking in Pebble | 9 |
+| Applying entries | 8 |
+| Saving runs of indexes, whose budget is 16 KiB with small thresholds | 5.5 |
+| Checkpoints | 5 |
+| Saving the catalog and the headers | 4 |
+
+Watches were about 45% of all calls, and no window holds them. Not tried: fewer watches, and counting only other work when a long turn earns more budgets for searches.
