@@ -213,7 +213,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3480 | Loss | [Fixed](../bugs/3480-last-look-misses-printed-results.md) in 0.7 |
 | 3499 | Loss | [Fixed](../bugs/3499-spill-changes-a-record-under-a-checkpoint.md) in 0.7; it was shown only as a data race |
 | 3500 | Hang | [Fixed](../bugs/3500-short-tries-go-on.md) in 0.7 |
-| 3501 | Other | [Open](../bugs/3501-leaving-nodes-move-shards-twice.md); a test's lucky seed had hidden it |
+| 3501 | Other | [Fixed](../bugs/3501-leaving-nodes-move-shards-twice.md) in 0.7 |
 | 3520 | Loss | [Fixed](../bugs/3520-substitution-hides-a-filter.md) in 0.7 |
 | 3521 | Loss | [Fixed](../bugs/3521-handshake-hides-a-late-request.md) in 0.7 |
 | 3522 | Other | [Partly fixed](../bugs/3522-a-log-filter-slows-every-submit.md), and worse than 0.6 |
@@ -252,6 +252,11 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3661 | Hang | [Fixed](../bugs/3661-streaming-watch-misses-a-new-leader.md) in 0.7; it was shown only in a simulation |
 | 3662 | Hang | [Fixed](../bugs/3662-short-tries-of-a-wide-update-never-end.md) in 0.7 for updates that may create their tuple |
 | 3663 | Hang | [Fixed](../bugs/3663-probes-queue-for-the-turns-of-crowds.md) in 0.7 |
+| 3670 | Hang | [Fixed](../bugs/3670-loads-drain-one-in-each-round.md) in 0.7 |
+| 3671 | Hang | [Fixed](../bugs/3671-busy-node-keeps-its-shards.md) in 0.7; it was shown only in a simulation |
+| 3672 | Other | [Fixed](../bugs/3672-weight-of-entries-never-counted.md) in 0.7 |
+| 3673 | Other | [Partly fixed](../bugs/3673-slow-replies-put-off-leaving.md): a client of a slow or distant node still takes up to 3.9 s to leave it when it freezes, which has no case |
+| 3674 | Hang | [Fixed](../bugs/3674-reads-of-the-catalog-wait-in-turn.md) in 0.7 |
 | 3680 | Hang | [Fixed](../bugs/3680-backup-starts-over-while-spaces-change.md) in 0.7 |
 | 3681 | Other | [Fixed](../bugs/3681-slow-rates-of-wide-bags-load-the-cluster.md) in 0.7 |
 | 3682 | Other | [No bug](../bugs/3682-later-under-a-rate.md) |

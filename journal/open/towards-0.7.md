@@ -64,7 +64,7 @@ The work on speed has changed these, although it was meant to weaken none. A sec
 | Change | Why |
 |---|---|
 | After a notice, a job can go back without its newest large state. | Its deadline has passed, with over 128 MiB ahead of it. |
-| After slow replies, a client can take 3.9 s to leave a frozen node, and not 0.65 s. A loop leaves a dead shard after up to 5 s, or 30 s in a deep overload. | Fewer pings and requests |
+| After slow replies, a client can take 3.9 s to leave a frozen node whose pongs were slow too, and not 0.65 s. A loop leaves a dead shard after up to 5 s, or 30 s in a deep overload. | Fewer pings and requests |
 | `Connect` has no limit while a node shows that it is crowded. | No worker ends in a boot. |
 | A result behind an unanswered request waits for up to half a job's length, or twice the silence so far. | Fuller requests |
 | An orderly stop can take 10 s longer, a slow node is relieved gradually, and a moved worker's claims last 0.25 s longer. | Restarts |
@@ -110,6 +110,7 @@ Only the figures given here were measured, mostly once and on busy cores. The fi
 | 3601 to 3603 | A stop can come 0.75 s late. Each client of a job opens one more socket, and each call stores its context. |
 | 3620, 3622, 3627 | A wave that is too large hands its jobs back at the deadline and not before, and stores 1,725 states of 2,400 for 1,227. Slow links take 10 s where 0.6 took 8.7, and a starved node 15 to 17 s for 10 to 13. |
 | 3680 | A backup's try after a change of the catalog pauses clients for three round trips. |
+| 3501, 3671 | A join or drain begins up to a second later, and a node that comes and goes may cause more elections. |
 | 3691 | With a tenth of all machines hung, copies cost **1.12%** of the bill in the model, which is over the aim of 1%. |
 
 ## Which fixes a tester has tried
@@ -165,6 +166,8 @@ Of a hundred everyday Python programs, 98 agreed with a plain run, one was refus
 | CI at d5179633 | **Two tests failed by chance,** which were [3700](../bugs/3700-pacer-hangs-up-on-a-reader.md) and [3701](../bugs/3701-waiting-takes-outgrow-their-stacks.md). Neither failure was reproduced, so their causes are inferred. |
 | The record of requests at 1e215515 | Of eleven runs, **four failed and one was ended.** Two failed by the harness's mistakes, one by the slowness of a race build, one showed 3740, and the last 3605. Two failed requests were not read. |
 | The case of 641 | **It still fails,** with 30 stalls of up to 7.5 s on five busy cores. |
+| `TestShortForm` on four cores of a busy machine, at ec0cd8de | **All three runs failed,** in the cluster with small thresholds, by 6.2 to 7.8 s. Five traced runs stalled too. [171](171-five-replicas-break-the-bound.md) has every run. |
+| Five tests that depended on timing, and `TestACrowdOfBagsNeitherBeginsNorErasesAStage` | Each failed once on busy cores, or could by reading. **The five were changed,** and two of them now avoid an instant in which the product has a gap: [an early sign](../checks/python-misses-an-early-sign.md), and a shell filter that is writing a file (3445). The last timed out, and is unchanged. |
 | The case of 1831 | **It passed two of eight runs** on three busy cores. |
 | Two fault checks on five busy cores, during the work on 171 | **Both passed 5 s:** 8.3 s with five replicas, and 5.1 s for an emptying with three (seed 259884842), which was not traced. |
 | Two new tests of the simulation | **Both were loosened after they had failed.** Round trips just after a fault may take twice the calm budget, or three times for moves between spaces. Unused quotas may double the idle traffic, where the old code had 4.8 times. |
@@ -214,7 +217,6 @@ This is what the fixers report. Each ran the tests of its own packages, and chos
 
 ## Leads without a case
 
-- `cluster.replica` does not pass `LastWeight` on, so `consensus.Weigher` never acts in a real node.
 - A shard that stood in for a bag's home may start an extra job in a later outage.
 - A Go write whose own short deadline gives `outcome_unknown` is excused as the cluster's trouble.
 - An overloaded loop may log that its reads have no match, though they have.
