@@ -162,7 +162,7 @@ func tourCommands(t *testing.T, ask func(wire.Request) wire.Reply) {
 }
 
 // newSpaceID matches the ID of any space but the first, which comes from the clock.
-var newSpaceID = regexp.MustCompile(`"id":\d\d+`)
+var newSpaceID, branchID = regexp.MustCompile(`"id":\d\d+`), regexp.MustCompile(`"branch":"[0-9a-f]+"`)
 
 // steadyBody leaves out of a command's answer what differs between two clusters, or with the time.
 func steadyBody(t *testing.T, command string, body []byte) string {
@@ -183,7 +183,7 @@ func steadyBody(t *testing.T, command string, body []byte) string {
 		steady = new(admin.Space)
 		require.NoError(t, json.Unmarshal(body, steady))
 	default:
-		return newSpaceID.ReplaceAllString(string(body), `"id":new`)
+		return branchID.ReplaceAllString(newSpaceID.ReplaceAllString(string(body), `"id":new`), `"branch":own`)
 	}
 	return fmt.Sprint(steady)
 }
