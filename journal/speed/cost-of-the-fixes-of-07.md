@@ -40,3 +40,30 @@ Only the first pair had a like host. In it, plain operations were 6% slower, Pyt
 | The steered screen's end | 1.03; 1.12; 1.41 | 1.37; 1.23; 1.25 |
 
 Beside the two quiet runs of 0.6, **the simulations lose a tenth of a point more,** all of it at the end. The servers spend about 2% more on each job that saves. The simulated workers are Go's, so their saves do not wait out a signal grace.
+
+## After the fixes of hangs
+
+Release 0.6 and 1e46d9a3 took turns on 32 cores, three runs each, with [the commands of the targets](targets-of-07.md#a-jobs-path) and runs of 5 or 6 s. The host took processor time from all but one run, so only large differences count. Every run exited with 0, and those of `work`, `single` and `bench/interfaces` showed their checks. My filter cut off the audits of `reads` and of the campaign, and the campaign's share of lost time.
+
+| | 0.6 | 1e46d9a3 |
+|---|---|---|
+| Processor seconds lost to the host | 77; 6; 82 | 30; 95; 72 |
+| `work`, thousand jobs a second | 527; 796; 687 | 624; 658; 697 |
+| `reads`, thousand jobs a second | 160; 163; 133 | **156; 142; 130** |
+| Its p99 of a take, ms | 47; 53; 73 | **61; 87; 125** |
+| Plain operations, thousands a second | 170; 173; 141 | 198; 152; 162 |
+| The end of a campaign of bundles with a killed leader, s | 9.4; 9.3; 8.3 | 10.0; 7.8; 9.4 |
+| Claim and finish of a tiny job in Go, ms | 2.3; 2.6; 3.1 | 2.5; 2.6; 2.6 |
+| The same in Python | 3.0; 3.4; 3.8 | 3.2; 3.3; 2.8 |
+| The same over HTTP | 2.8; 3.8; 3.8 | 3.3; 3.3; 2.9 |
+| The same by the command | 50; 54; 54 | 49; 55; 43 |
+| The same with 1 MiB in Go | 6.2; 8.4; 6.5 | 5.9; 5.8; 5.4 |
+| In Python | 7.3; 9.3; 9.8 | 8.0; 8.8; 8.3 |
+| Over HTTP | 11; 15; 14 | 13; 11; 9.5 |
+| By the command | 72; 87; 86 | 70; 87; 62 |
+| `load` of 50,000 rows, ms | 132; 146; 146 | 126; 152; 110 |
+| Working ahead on 100 jobs of 32 KiB in Go, ms | 25; 38; 36 | 29; 32; 27 |
+| In Python | 286; 399; 332 | 303; 403; 249 |
+| By the command | 2,166; 2,384; 2,381 | 2,178; 2,372; 1,972 |
+
+**`reads` was slower in every pair,** by 3 to 13%, and its p99 by 30 to 70%. It had been level before these fixes. No cause was looked for. The charge of a batch for its weight (3672) and the windows' growth (3670) are the first suspects.
