@@ -66,4 +66,11 @@ Release 0.6 and 1e46d9a3 took turns on 32 cores, three runs each, with [the comm
 | In Python | 286; 399; 332 | 303; 403; 249 |
 | By the command | 2,166; 2,384; 2,381 | 2,178; 2,372; 1,972 |
 
-**`reads` was slower in every pair,** by 3 to 13%, and its p99 by 30 to 70%. It had been level before these fixes. No cause was looked for. The charge of a batch for its weight (3672) and the windows' growth (3670) are the first suspects.
+**`reads` was slower in every pair,** by 3 to 13%, and its p99 by 30 to 70%. So it ran again, four times beside d5179633, which has none of these fixes. That showed no difference, but for a first round in which the host took a fifth to a half of the time. Every run passed its audit.
+
+| `reads` | Thousand jobs a second | p99 of a take, ms |
+|---|---|---|
+| d5179633 | 58; 164; 156; 165 | 432; 63; 62; 55 |
+| 1e46d9a3 | 85; 162; 157; 167 | 187; 56; 61; 56 |
+| Without the charge of 3672 | 154; 162; 148; 161 | 74; 56; 78; 61 |
+| Without the trickle of 3670 | 138; 161; 154; 163 | 87; 61; 63; 57 |
