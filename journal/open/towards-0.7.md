@@ -214,6 +214,13 @@ This is what the fixers report. Each ran the tests of its own packages, and chos
 | `bench overload` | It has four collectors, since one fell millions of results behind. |
 | `backupsToABucket`, the question before a drop | They were weaker, and are restored. |
 | `test_on_finish_hears_of_stored_and_lost_results` | It was weaker. A new test checks that `on_finish` is silent at the maximum age. |
+| The tests that the fixes from 3560 on changed | Two second readers found most as strict or stricter. The next rows have the others, which are not mended unless they say so. |
+| `TestPlainRequestsGoOnAtEveryNodeAfterAnEmptying` | **Weaker:** it repeats a slow emptying up to 20 times. |
+| The simulation's calm budgets | **Weaker:** a setting may meet `conflict`, and a listing may take several pages. Only the test after faults needs that. |
+| `TestANodeWhoseRepliesAreSlowGetsFewPings...` | **Its workload changed,** to pongs of 40 ms. Slow replies beside prompt pongs have no bound on pings. |
+| `test_outages.py`, `TestAFullDiskIsRelievedByANewNode`, the simulation's operator | Slightly weaker: a refused `rd` of `work` is not repeated, advice may come a second later, and the operator follows the longer way out of 3702. |
+| `TestTheStackOfAWaitingTakeStaysWithin4KiB` | It has the same bound, but in a process of its own without Go's adaptive stacks. |
+| `TestALimitedTokenGetsTheAdministratorsReply...` | It failed on the new branch's ID, which it now masks. It is as strict. |
 
 ## Leads without a case
 
