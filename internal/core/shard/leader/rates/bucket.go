@@ -15,8 +15,8 @@ const longestDebt = 5 * time.Second
 type bucket struct {
 	level    float64
 	filledAt time.Duration
-	// fullAt is when it last had a whole permit, or got its rate.
-	fullAt time.Duration
+	// noGapBefore is when it last had a whole permit, filled at the whole rate, or got its rate.
+	noGapBefore time.Duration
 	// asks are served in turn.
 	asks []waitingAsk
 }
@@ -38,10 +38,13 @@ type grant struct {
 func (l *Leader) fill(b *bag, returned int64) {
 	now := l.Now()
 	if b.bucket.level >= 1 {
-		b.bucket.fullAt = now
+		b.bucket.noGapBefore = now
 	}
 	if b.PerSecond > 0 {
 		perSecond := b.PerSecond * l.shareOf(b)
+		if perSecond == b.PerSecond { // A narrow bag does so without loans, which is no gap once it is widened.
+			b.bucket.noGapBefore = now
+		}
 		most := 1 + perSecond*bucketTime.Seconds()
 		level := min(b.bucket.level+perSecond*(now-b.bucket.filledAt).Seconds(), most)
 		b.bucket.level = max(min(level+float64(returned), most), -1-b.PerSecond*longestDebt.Seconds())
@@ -82,7 +85,7 @@ func (l *Leader) giveOut(b *bag) {
 	for l.fill(b, 0); len(k.asks) > 0 && k.level >= 1; k.asks = kernel.DropFirst(k.asks) {
 		ask := k.asks[0]
 		count := min(ask.command().Jobs, max(uint64(k.level)/uint64(len(k.asks)), 1))
-		k.level, k.fullAt = k.level-float64(count), l.Now()
+		k.level, k.noGapBefore = k.level-float64(count), l.Now()
 		l.granted[ask.call] = grant{b, count, l.Now() - ask.since}
 		l.needs.AfterBarrier(ask.call)
 	}

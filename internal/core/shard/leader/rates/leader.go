@@ -97,7 +97,7 @@ func (l *Leader) Follow(space uint64, rates []policy.Rate) {
 		}
 		l.fill(b, 0)
 		if b.PerSecond != rate.PerSecond {
-			b.bucket.fullAt, b.borrowed.idleRenewAt = l.Now(), 0
+			b.bucket.noGapBefore, b.borrowed.idleRenewAt = l.Now(), 0
 		}
 		b.Rate, kept[b] = rate, true
 		l.wake(b)

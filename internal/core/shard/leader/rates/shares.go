@@ -128,7 +128,7 @@ func (l *Leader) borrow(b *bag) {
 
 // fillGap gives the home's bucket what one share has earned between two loans, as far as the bucket had room for it then.
 func (l *Leader) fillGap(b *bag, from, to time.Duration) {
-	if gap := to - max(from, b.bucket.fullAt); gap > 0 && l.Shard == b.Home && b.bucket.level < 1 {
+	if gap := to - max(from, b.bucket.noGapBefore); gap > 0 && l.Shard == b.Home && b.bucket.level < 1 {
 		b.bucket.level = min(b.bucket.level+b.PerSecond*gap.Seconds()/float64(l.Links.View().Shards), 1)
 	}
 }
