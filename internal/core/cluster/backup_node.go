@@ -22,13 +22,16 @@ func (n backupNode) IsDown(id NodeID) bool   { return n.peers.IsDown(id) }
 
 func (n backupNode) IsUnsettled() bool { return n.me.Copy != nil }
 
-func (n backupNode) Branch() (id uint64, ancestors []uint64) {
-	b := n.me.OwnBranch()
+func (n backupNode) Branch() (id uint64, ancestors []uint64) { return n.me.BranchID(), n.ancestors() }
+
+// ancestors returns the branches that this node's has gone on from. Backups and joining nodes get the same.
+func (c *Cluster) ancestors() []uint64 {
+	b := c.me.OwnBranch()
 	// A restored folder founds a branch at its first start, while its catalog is still new. No cluster has run before that one.
-	if _, isRestored := n.View().Setting(admin.OriginsKey); isRestored && b.Version == 1 && len(b.Ancestors) == 1 {
-		return b.ID, nil
+	if _, isRestored := c.state.Setting(admin.OriginsKey); isRestored && b.Version == 1 && len(b.Ancestors) == 1 {
+		return nil
 	}
-	return b.ID, b.Ancestors
+	return b.Ancestors
 }
 
 func (n backupNode) PrepareCut(done func(error)) (*consensus.Cut, error) {

@@ -126,7 +126,7 @@ func (c *Cluster) newsSince(version uint64) *news {
 	case version > 0 && behind <= len(c.copy.history):
 		m.Entries = c.copy.history[len(c.copy.history)-behind:]
 	default:
-		m.State, m.Ancestors = c.encodedState(), c.me.OwnBranch().Ancestors
+		m.State, m.Ancestors = c.encodedState(), c.ancestors()
 	}
 	return m
 }

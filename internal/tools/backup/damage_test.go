@@ -304,3 +304,16 @@ func TestAHistoryOfRelease06GoesOn(t *testing.T) {
 	}
 	requireScores(t, restore(t, dir, 1), scores)
 }
+
+func TestNoNodeOfARestoredClusterNamesAnAncestor(t *testing.T) {
+	t.Parallel()
+	cluster := restore(t, filepath.Join(releases, "0.6", "backup"), 3)
+	for _, addr := range cluster.Addrs() {
+		var lineage admin.Lineage
+		taker := newTaker(t, addr)
+		changeBegun(taker, func(begun *admin.Backup) { lineage = begun.Lineage })
+		take(t, taker)
+		require.NotEmpty(t, lineage.Branch)
+		require.Empty(t, lineage.Ancestors, "a history of release 0.6 would refuse the node at %s", addr)
+	}
+}
