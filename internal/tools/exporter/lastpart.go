@@ -39,7 +39,10 @@ func (d *fileDrain) keepAsLast() error {
 	case d.state.Tuples == 0:
 		return nil
 	case d.isPart():
-		return changeShared(lastPartPath(filepath.Dir(d.path), d.state.Space), func(path string) error { return writeState(path, d.saved) })
+		folder := filepath.Dir(d.path)
+		return changeShared(lastPartPath(folder, d.state.Space), func(path string) error {
+			return writeShared(path, d.saved, filepath.Join(folder, columnsFile))
+		})
 	case d.isParquet():
 		return nil
 	}
@@ -52,7 +55,7 @@ func (d *fileDrain) keepAsLast() error {
 			return s.Space == d.state.Space && (s.Cluster == d.state.Cluster || slices.Contains(d.state.Origins, s.Cluster))
 		})
 		text, _ := json.Marshal(append(last, d.state)) // It is plain data.
-		return writeState(path, text)
+		return writeShared(path, text, d.path)
 	})
 }
 

@@ -4,8 +4,10 @@ package exporter
 // their final states in a file of their own, whose name also has their ID, and a drain reads them all.
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -23,6 +25,39 @@ func changeShared(path string, change func(path string) error) error {
 		return err
 	}
 	return change(fmt.Sprint(path, userInfix, os.Geteuid()))
+}
+
+// ownedFile is what replaceFile writes to on this machine.
+type ownedFile interface {
+	Stat() (fs.FileInfo, error)
+	Chown(user, group int) error
+	Chmod(fs.FileMode) error
+}
+
+// writeShared is writeState for a state that the readers of the drained file must be able to read, whatever the umask.
+func writeShared(path string, state []byte, drained string) error {
+	return replaceFile(context.Background(), path, func(w io.Writer) error {
+		if file, isFile := w.(ownedFile); isFile {
+			admitReaders(file, drained)
+		}
+		_, err := w.Write(state)
+		return err
+	})
+}
+
+// admitReaders ignores failures, since some file systems have no modes, and the writer may not be in the group.
+func admitReaders(file ownedFile, drained string) {
+	const groupReads, othersRead = 0o040, 0o004
+	own, ownErr := file.Stat()
+	model, err := os.Stat(drained)
+	if ownErr != nil || err != nil {
+		return
+	}
+	readers := model.Mode() & othersRead
+	if model.Mode()&groupReads != 0 && (file.Chown(-1, int(model.Sys().(*syscall.Stat_t).Gid)) == nil || readers != 0) {
+		readers |= groupReads
+	}
+	_ = file.Chmod(own.Mode() | readers)
 }
 
 // sharedFiles returns path and the users' own files beside it, as far as they have content.
