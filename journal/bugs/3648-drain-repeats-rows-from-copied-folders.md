@@ -10,6 +10,6 @@
 
 Asking every cluster would also catch a block-level clone. It was not chosen, since a follower would ask before each part, and every drain would then depend on answers that few need. The first version of the fix missed that a lone copied node answers for the catalog before it has founded its branch. It now says "unavailable" until then.
 
-Only the last takes are asked about, so a recovery that has taken back rows of another shard alone goes unseen, as the manual says of all takes.
+Only the last takes are asked about, so a recovery that has taken back rows of another shard alone goes unseen, as the manual says of all takes. `bugs/reported/left/3648_recovery_takes_back_only_an_earlier_bag.py` shows that.
 
 **Test.** `exporter.TestADrainGoesOnOnlyInACopyThatHasItsTakes`, `exporter.TestARunningDrainSavesNothingFromAnotherBranch` and `exporter.TestARunningDrainFollowsItsClusterThroughAMove`.
