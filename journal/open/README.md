@@ -244,7 +244,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3645 | Hang | [Fixed](../bugs/3645-hung-credential-process.md) in 0.7 |
 | 3646 | Other | [Fixed](../bugs/3646-sd-item-with-an-arrow-and-a-unit.md) in 0.7 |
 | 3647 | Hang | [Fixed](../bugs/3647-backups-of-a-lost-cluster-never-end.md) in 0.7 |
-| 3648 | Wrong answer | [Fixed](../bugs/3648-drain-repeats-rows-from-copied-folders.md) in 0.7, but for a recovery of another bag's shard, which has no case |
+| 3648 | Wrong answer | [Fixed](../bugs/3648-drain-repeats-rows-from-copied-folders.md) in 0.7, but for a recovery of another bag's shard |
 | 3649 | Loss | [Fixed](../bugs/3649-rehearsal-takes-over-an-old-history.md) in 0.7, but for a backup by the program of 0.6 or through its nodes |
 | 3650 | Other | [Open](3650-restart-forgets-a-vouch.md), and worse than 0.6 |
 | 3651 | Other | [Partly fixed](../bugs/3651-delays-are-billed-as-the-end.md): the advice is right, and the booking is not |
@@ -273,6 +273,10 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3722 | Other | [Fixed](../bugs/3722-frame-is-refused-for-its-index.md) in 0.7 |
 | 3740 | Loss | [Fixed](../bugs/3740-rotation-counts-as-a-death.md) in 0.7; the run that suggested it was not repeated |
 | 3741 | Other | [Open](3741-jobs-pays-for-a-wait-at-its-maximum-age.md) |
+| 3780 | Wrong answer | [Fixed](../bugs/3780-widening-counts-a-slow-rate-twice.md) in 0.7 |
+| 3781 | Other | [Fixed](../bugs/3781-restored-site-is-refused-through-a-new-node.md) in 0.7 |
+| 3782 | Other | [Fixed](../bugs/3782-strict-umask-locks-a-shared-file.md) in 0.7 |
+| 3783 | Hang | [Open](../open/3783-large-writes-restart-a-top.md), and no fix has been tried |
 | 3541 | Other | [Fixed](../bugs/3541-resumes-yield-to-steady-saves.md) in 0.7 |
 | 2990, 2991 | Other | [Open](../checks/record-of-the-release-0.6.md#the-checkers-own-mistakes), in the second checker only |
 | 2920 | Hang | [Fixed](../bugs/2920-new-processes-outlast-an-urgent-jobs-delay.md) in 0.6 |
@@ -296,7 +300,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1830 | Hang | [Fixed](../storage/a-full-server.md) in 0.6, but for 2470 |
 | 2470 | Hang | [Open](../storage/a-full-server.md#the-lag-that-was-not-kept); a patch exists, and has a price |
 | 2620, 2621 | Hang | [Fixed](../requests/oldest-first.md#the-breaches) in 0.6 |
-| 1831 | Hang | [Partly fixed](../bugs/1831-waiters-on-a-wide-bag.md): its case passed two of eight runs on busy cores |
+| 1831 | Hang | [Partly fixed](../bugs/1831-waiters-on-a-wide-bag.md): its case passes on four quiet cores, and passed two of eight runs on busy ones. The waits beside a frozen node or a large `out` have no case |
 | 2342 | Hang | [Partly fixed](2342-wrong-after-outlasts-its-worker.md): the corrected worker ends, and a `wait` names the stage but stays held |
 | 2343 | Hang | [Fixed](../bugs/2343-nested-errors-take-ever-longer.md) in 0.7, but for calls that crash |
 | 2344 | Other | [Open](2344-tight-process-limit-dumps-stacks.md) |

@@ -134,10 +134,12 @@ Three testers then attacked the faster system, at d5179633 and 1e215515.
 | A record of requests, against the promises | No lost or doubled tuple, result or save in 1,006,110 requests under 127 faults, or in 49 campaigns in one space. Scale, clocks, recovery, backups, upgrades, security, files and futures were not covered. | 3601 to 3605 and 3640 |
 | Clients at their limits | 3.7 million jobs and 1.2 million takes counted once under restarts, freezes and starvation. | 3620 to 3627, of which seven came from the work on speed |
 | The operator's tools | Three upgrades of 0.6 under load, drains of 350,000 rows, ten recoveries, and the fixes of 3114, 3180 to 3182, 3185, 3342, 3343, 3346 and 3347 | 3640 to 3651 |
+| The workers' fixes that followed, at 2a2290d6 | 23 kinds of hung job were parked, and 17 kinds of call to stopped shards excused. 3372, 3447, 3621, 3626, 3690, 3692 and the waves of 3620, 3622 and 3627 were not tried. | 3760 to 3764, of which four came from those fixes |
+| The servers' fixes that followed, at 1e46d9a3 | No loss, duplicate or lost wake-up in short runs. Partitions, five replicas and mixed releases were not tried. | 3780 to 3783, of which two came from those fixes |
 
 Of a hundred everyday Python programs, 98 agreed with a plain run, one was refused, and one was parked. That was 3400, and it passes now.
 
-**No tester's report covers** 3097, 3113, 3183, 3184, 3190, 3200, 3344, 3345, 3348, 3381 to 3384, or most fixes from 3421 to 3431 and from 3520 to 3528.
+**No tester's report covers** the mends of those nine, 3501, 3560, 3642, 3644, 3670 to 3674, 3700 to 3703, 3097, 3113, 3183, 3184, 3190, 3200, 3344, 3345, 3348, 3381 to 3384, or most fixes from 3421 to 3431 and from 3520 to 3528.
 
 ## Checks that failed
 
@@ -168,7 +170,7 @@ Of a hundred everyday Python programs, 98 agreed with a plain run, one was refus
 | The case of 641 | **It still fails,** with 30 stalls of up to 7.5 s on five busy cores. |
 | `TestShortForm` on four cores of a busy machine, at ec0cd8de | **All three runs failed,** in the cluster with small thresholds, by 6.2 to 7.8 s. Five traced runs stalled too. [171](171-five-replicas-break-the-bound.md) has every run. |
 | Five tests that depended on timing, and `TestACrowdOfBagsNeitherBeginsNorErasesAStage` | Each failed once on busy cores, or could by reading. **The five were changed,** and two of them now avoid an instant in which the product has a gap: [an early sign](../checks/python-misses-an-early-sign.md), and a shell filter that is writing a file (3445). The last timed out, and is unchanged. |
-| The case of 1831 | **It passed two of eight runs** on three busy cores. |
+| The case of 1831 | **It passed two of eight runs** on three busy cores, and then its one run on four quiet ones. |
 | Two fault checks on five busy cores, during the work on 171 | **Both passed 5 s:** 8.3 s with five replicas, and 5.1 s for an emptying with three (seed 259884842), which was not traced. |
 | Two new tests of the simulation | **Both were loosened after they had failed.** Round trips just after a fault may take twice the calm budget, or three times for moves between spaces. Unused quotas may double the idle traffic, where the old code had 4.8 times. |
 | `TestAMachineThatHangsUntilTheMaximumAgeIsJudged` | It failed once. An inferred cause was mended. |
@@ -226,6 +228,7 @@ This is what the fixers report. Each ran the tests of its own packages, and chos
 
 - A shard that stood in for a bag's home may start an extra job in a later outage.
 - A Go write whose own short deadline gives `outcome_unknown` is excused as the cluster's trouble.
+- A worker with a misspelt read takes its jobs again, so six took over 95 s to reach another in four of eleven setups.
 - An overloaded loop may log that its reads have no match, though they have.
 - `recover` says "nothing to recover" while shards wait to be vouched for, and a waited save books an outage as saving.
 - On a node of under 256 MiB, takes of 1 MB tuples stop for up to 3.5 s at each checkpoint.
