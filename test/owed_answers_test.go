@@ -3,7 +3,9 @@ package test
 import (
 	"bytes"
 	"context"
+	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,8 +15,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	sl "github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/client/gate"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
 
 var anyNote = sl.Pattern{"note", sl.Int}
@@ -149,4 +153,58 @@ func TestAJobsOnlyReadIsMadeAgainIfItComesLate(t *testing.T) {
 		return sl.Effects{}, nil
 	}, sl.WithAhead(0), sl.WithReads(sl.Pattern{"param", sl.Int}))
 	require.EqualValues(t, 1, receive(s, seen))
+}
+
+func TestAQueuedSaveExcusesOnlyTheRunThatWaitedForIt(t *testing.T) {
+	s := newSpace(t, nil)
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(2)))
+	var hasAsked, hasQueued atomic.Bool
+	remote := s.another(sl.WithFixedAddrs(), sl.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		return clustertest.DialRelayed(ctx, addr, func(r *wire.Request) { hasAsked.CompareAndSwap(false, r.Op == wire.OpAskTurn) }, func(r *wire.Reply) {
+			if r.Changed && hasAsked.Load() && !hasQueued.Swap(true) {
+				r.Changed = false
+				time.Sleep(gate.LateAnswer)
+			}
+		})
+	}))
+	began, saved, reports := make(chan struct{}), make(chan struct{}), make(chan sl.JobReport, 16)
+	var runs [2]atomic.Int64
+	remote.startWorker(intJobs, func(ctx context.Context, job sl.Tuple) (sl.Effects, error) {
+		switch {
+		case runs[job.Int(1)].Add(1) > 1:
+			return sl.Effects{}, nil
+		case job.Int(1) == 0:
+			<-began
+			assert.NoError(t, sl.ClaimOf(ctx).SaveAndWait(ctx, make([]byte, 100_000)))
+			close(saved)
+		default:
+			close(began)
+			<-saved
+		}
+		return sl.Effects{}, context.DeadlineExceeded
+	}, sl.WithSlots(2), sl.WithAhead(0), sl.WithObserver(func(r sl.JobReport) {
+		if r.Err != nil {
+			reports <- r
+		}
+	}))
+	for range 2 {
+		report := receive(s, reports)
+		require.Equal(t, report.Job.Int(1) == 0, strings.Contains(report.Err.Error(), "wait for its turn"), report.Err)
+	}
+}
+
+func TestARunThatWaitsForAnEarlierStagesShardLosesNoTry(t *testing.T) {
+	s := newSpace(t, nil)
+	s.out(job(0)...)
+	remote, mend := s.withholding(func(r *wire.Request) bool {
+		return r.Op == wire.OpWait || r.Op == wire.OpRdp && bytes.Contains(r.Pattern, []byte("note"))
+	})
+	defer mend()
+	reports := make(chan sl.JobReport, 8)
+	remote.startWorker(intJobs, func(ctx context.Context, _ sl.Tuple) (sl.Effects, error) {
+		return sl.Effects{}, remote.Wait(ctx, sl.Pattern{"later", sl.Int}, sl.After(anyNote))
+	}, sl.WithMaxAge(2*time.Second), sl.WithTries(1), sl.WithObserver(func(r sl.JobReport) { reports <- r }))
+	report := receive(s, reports)
+	require.Equal(t, sl.JobReleased, report.Outcome, report.Err)
+	require.ErrorContains(t, report.Err, "waiting for the cluster's answer")
 }

@@ -107,42 +107,63 @@ func TestARunThatCannotBeInterruptedIsJudgedAtItsMaximumAge(t *testing.T) {
 			return effectsOf(job), nil
 		}, sl.WithMaxAge(200*time.Millisecond), sl.WithSlots(2), sl.WithTries(1), sl.WithObserver(func(r sl.JobReport) { reports <- r }))
 	}()
-	var late int64 // On a busy machine, the shard may still be first.
 	for range 2 {
-		if report := receive(s, reports); report.Outcome == sl.JobLost {
-			late++
-		} else {
-			require.Equal(t, sl.JobReleased, report.Outcome)
-			require.ErrorContains(t, report.Err, "maximum age")
-		}
+		report := receive(s, reports)
+		require.Equal(t, sl.JobReleased, report.Outcome)
+		require.ErrorContains(t, report.Err, "maximum age")
 	}
 	stop()
 	close(unstuck)
 	require.NoError(t, receive(s, ended))
 	require.Empty(t, reports)
-	s.awaitCounts(intJobs, sl.Counts{Waiting: 12 - late, Parked: late})
+	s.awaitCounts(intJobs, sl.Counts{Waiting: 12})
 }
 
-func TestAWrongEarlierStageHoldsUpNoLaterWorkerAndAWaitNamesIt(t *testing.T) {
-	s := newSpace(t, nil)
-	s.out("box", 20)
+// nameEarlierStage has a worker name a stage for intJobs, run one job and go.
+func (s *space) nameEarlierStage(stage sl.Pattern) {
 	s.out(job(0)...)
-	mistaken, stop := context.WithCancel(s.ctx)
+	working, stop := context.WithCancel(s.ctx)
+	defer stop()
 	var ran atomic.Bool
-	_ = s.workAs(mistaken, 0, func(context.Context, *sl.Claim) (sl.Effects, error) {
+	_ = s.workAs(working, 0, func(context.Context, *sl.Claim) (sl.Effects, error) {
 		ran.Store(true)
 		stop()
 		return sl.Effects{}, nil
-	}, sl.UntilDone(), sl.After(sl.Pattern{"box", sl.Int}))
-	require.True(t, ran.Load())
-	require.NoError(t, s.workAs(s.ctx, 0, finishClaim, sl.UntilDone()))
+	}, sl.UntilDone(), sl.After(stage))
+	require.True(s.t, ran.Load())
+}
+
+func TestALoopIsJudgedByTheStagesThatOtherWorkersHaveNamed(t *testing.T) {
+	s := newSpace(t, nil)
+	filters := sl.Pattern{"filter", sl.Int}
+	s.out("filter", 1)
+	s.nameEarlierStage(filters)
+	require.NoError(t, s.Work(s.ctx, filters, func(context.Context, sl.Tuple) (sl.Effects, error) {
+		return sl.Effects{}, errors.New("a bad job")
+	}, sl.UntilDone(), sl.WithTries(1), sl.AllowParked()))
+	require.ErrorIs(t, s.workAs(s.ctx, 0, finishClaim, sl.UntilDone()), sl.ErrParked)
+	s.out("other", 1)
+	_, err := s.In(s.ctx, sl.Pattern{"other", sl.Int})
+	require.NoError(t, err)
+	require.ErrorIs(t, s.workAs(s.ctx, 0, finishClaim, sl.UntilDone(), sl.After(sl.Pattern{"other", sl.Int})), sl.ErrParked)
+}
+
+func TestAWaitNamesAWrongEarlierStage(t *testing.T) {
+	s := newSpace(t, nil)
+	s.out("box", 20)
+	s.nameEarlierStage(sl.Pattern{"box", sl.Int})
+	s.out(job(1)...)
+	worker := s.startAs(0, finishClaim)
+	s.awaitCounts(intJobs, sl.Counts{})
 
 	said, ended := make(chan string, 10), make(chan error, 1)
 	waiter := s.another(sl.WithLog(func(message string) { said <- message }))
 	go func() { ended <- waiter.Wait(s.ctx, intJobs) }()
 	require.Equal(t, `also waiting for the earlier stages that workers have named: ("box", ?int)`, receive(s, said))
 	require.Empty(t, ended)
+	require.Empty(t, worker)
 	_, err := s.In(s.ctx, sl.Pattern{"box", sl.Int})
 	require.NoError(t, err)
 	require.NoError(t, receive(s, ended))
+	require.NoError(t, receive(s, worker))
 }

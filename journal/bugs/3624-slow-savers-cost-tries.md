@@ -10,4 +10,4 @@
 
 **Tests.** `gateway.TestOneSpacesWaveHoldsUpNoOtherSpace`, `values.TestAWaitForATurnIsTheClustersTroubleUnlessItIsInTheBackground`, `progress.TestOnlyAStateThatNobodyWaitsForIsInTheBackground` and Python's `test_a_wait_for_a_states_turn_is_the_clusters_trouble`.
 
-**Cost.** A run that passes its time limit is excused if an awaited save of its worker has queued for a second meanwhile. Spaces get equal turns, whatever their shares.
+**Cost.** A run that passes its time limit is excused if it has waited for a save that queued. At first any awaited save of its worker would do ([3762](3762-neighbours-saves-excuse-a-hung-job.md)). Spaces get equal turns, whatever their shares.

@@ -1,4 +1,4 @@
-"""A worker names the campaign's parameter with --after by mistake, and is stopped. The corrected worker ends, and
+"""A worker names the campaign's parameter with --after by mistake, and is stopped. The corrected worker should end, and
 so should a `wait`. CONTROL=1 leaves the mistake out."""
 
 from lib import *
@@ -12,6 +12,9 @@ with Cluster(nodes=1, shards=2) as c:
         time.sleep(0.1)
     first.terminate()
     first.wait()
-    assert c.cli("work", JOBS, "--until-done", "--timeout", "10s", "--", "true").returncode == 0
+    code = c.cli("work", JOBS, "--until-done", "--timeout", "10s", "--", "true").returncode
     waited = c.cli("wait", JOBS, "--timeout", "10s")
-verdict(waited.returncode == 0, f"`wait` exited with {waited.returncode}: {waited.stderr}")
+verdict(
+    code == waited.returncode == 0,
+    f"the worker exited with {code}, and `wait` with {waited.returncode}: {waited.stderr}",
+)

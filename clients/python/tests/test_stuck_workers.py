@@ -68,13 +68,16 @@ def test_a_jobs_wrong_address_costs_a_try(space, loop, tmp_path):
     assert (tmp_path / "failures").read_text() == "01"
 
 
-def test_a_wrong_earlier_stage_holds_up_no_later_loop_and_a_wait_names_it(space, caplog):
+def test_a_stage_that_one_loop_has_named_holds_the_others_and_a_wait_names_it(space, caplog):
     space.out_many([("box", 20), ("job", 0), ("job", 1)])
     next(space.jobs(*JOB, until_done=True, after=("box", int))).finish()
-    assert finish_all(space, idle_timeout=30) == [1]
     with ThreadPoolExecutor() as pool:
+        finished = pool.submit(finish_all, space, idle_timeout=30)
+        eventually(lambda: (counts := space.count(*JOB)).waiting + counts.claimed == 0)
         waited = pool.submit(space.wait, *JOB, timeout=60)
         eventually(lambda: 'workers have named: ("box", ?int)' in caplog.text)
         assert not waited.done()
+        space.out("job", 2)
         space.take("box", int)
+        assert finished.result() == [1, 2]
         waited.result()

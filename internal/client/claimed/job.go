@@ -53,7 +53,7 @@ type Job struct {
 	FirstRequested time.Duration
 	// Received is when the loop really got it. Arrived may be far earlier, to be safe about its lease, if the request outlived a connection.
 	Received time.Duration
-	// FlushBy, unless it is zero, is when an ending stops waiting for the job's state, since the claim would grow too old.
+	// FlushBy, unless it is zero, is the earliest at which an ending stops waiting for the job's state, since the claim would grow too old.
 	FlushBy time.Time
 	// Waited is how long after the request they began at the earliest, by the node's clock.
 	Waited time.Duration

@@ -1,7 +1,9 @@
 package claimed
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -20,28 +22,36 @@ func (c *Job) Progress(start progress.Start) *progress.Run {
 	return c.Terms.Saver.Run(c.run(), start)
 }
 
+// EndingMargin is the last of a claim's maximum age. It is for the request that ends the claim, which then waits for no state.
+const EndingMargin = 1500 * time.Millisecond
+
+var errTooOldForState = errors.New("a job's newest state was not stored in time for its claim's maximum age, so the job may resume from an earlier one")
+
 // Flush sends the job's newest state, and waits for that. It precedes every ending but a finish.
 func (c *Job) Flush(ctx context.Context) {
 	if run := c.Terms.Saver.Find(c.run()); run != nil {
 		if !c.FlushBy.IsZero() {
-			var cancel context.CancelFunc
+			var cancel context.CancelCauseFunc
 			ctx, cancel = c.whileYoung(ctx)
-			defer cancel()
+			defer cancel(nil)
 		}
-		_ = run.Flush(ctx) // A refusal has been logged, and the ending meets any other error itself.
+		// A refusal has been logged, and the ending meets any other error itself.
+		if err := run.Flush(ctx); errors.Is(err, context.Canceled) && errors.Is(context.Cause(ctx), errTooOldForState) {
+			c.Terms.Session.Log("%v", errTooOldForState)
+		}
 	}
 }
 
-// whileYoung returns a context that ends at FlushBy. A claim does not age while its shard has no leader,
-// so the time that is left counts from that shard's next answer.
-func (c *Job) whileYoung(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(ctx)
-	session, left := c.Terms.Session, time.Until(c.FlushBy)
+// whileYoung returns a context that ends when the claim has only its ending margin left. A claim does not age while its shard has
+// no leader, so that shard is asked. What was left until FlushBy is the least, and counts from its answer.
+func (c *Job) whileYoung(ctx context.Context) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	session, least := c.Terms.Session, time.Until(c.FlushBy)
 	renewal := &wire.Request{Op: wire.OpRenew, Space: c.Terms.Space, Claim: new(c.ID)}
 	go func() {
-		defer cancel()
-		_, _ = session.Call(ctx, renewal) // The ending meets any error itself.
-		pace.Sleep(ctx, left)
+		reply, err := session.Call(ctx, renewal)
+		pace.Sleep(ctx, max(least, time.Duration(reply.Count)*time.Millisecond-EndingMargin))
+		cancel(cmp.Or(err, errTooOldForState)) // The ending meets any error itself.
 	}()
 	return ctx, cancel
 }

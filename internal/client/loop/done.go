@@ -182,7 +182,7 @@ func (l *loop) awaitVerdict(ctx context.Context, firstJobsBy time.Time) error {
 // judge waits for the verdict on the loop's campaign.
 func (l *loop) judge(ctx context.Context, firstJobsBy time.Time, hasClaimed bool) error {
 	judging := expectingJobs(firstJobsBy)
-	judging.IsWorker, judging.HasClaimed = true, hasClaimed
+	judging.HasClaimed = hasClaimed
 	_, err := l.space.judge(ctx, 0, &l.Campaign, judging)
 	return err
 }

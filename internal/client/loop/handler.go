@@ -101,6 +101,8 @@ type Slot struct {
 	trouble atomic.Pointer[session.Trouble]
 	// waits counts those of its job for the worker; see inquiry.go.
 	waits atomic.Int32
+	// queued is the last queue of states that has held up such a wait.
+	queued atomic.Pointer[session.Trouble]
 }
 
 // handling is a handler's context.

@@ -3,7 +3,9 @@ package loop
 import (
 	"cmp"
 	"context"
+	"time"
 
+	"github.com/shardline/shardline/internal/client/gate"
 	"github.com/shardline/shardline/internal/client/session"
 )
 
@@ -41,7 +43,21 @@ func (h *handling) inquire() {
 // The worker's calls count as the job's meanwhile. Any goroutine may call it.
 func (s *Slot) NoteWait() (done func()) {
 	s.waits.Add(1)
-	return func() { s.waits.Add(-1) }
+	began := time.Now()
+	return func() {
+		if queue := s.loop.space.Session.LastQueue(); queue.Since(began) != nil && time.Since(began) >= gate.LateAnswer {
+			s.queued.Store(queue)
+		}
+		s.waits.Add(-1)
+	}
+}
+
+// lastQueue returns the last queue of states for which a job of the slot has waited, or nil. Its neighbours' waits do not count.
+func (s *Slot) lastQueue() *session.Trouble {
+	if s.waits.Load() > 0 {
+		return s.loop.space.Session.LastQueue()
+	}
+	return s.queued.Load()
 }
 
 // NoteWait is [Slot.NoteWait] for the slot of a [Handler]'s context. It does nothing for nil or another context.

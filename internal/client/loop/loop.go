@@ -454,7 +454,7 @@ func (l *loop) receive(claims []claimed.Job, sentAt time.Duration) {
 	arrived, received := l.arrival(sentAt), clock()
 	var flushBy time.Time
 	if l.ageLimit > 0 || l.Lease.Backstop {
-		flushBy = time.Now().Add(fromMillis(l.Lease.MaxAgeMillis) - endingMargin)
+		flushBy = time.Now().Add(fromMillis(l.Lease.MaxAgeMillis) - claimed.EndingMargin)
 	}
 	for i := range claims {
 		claims[i].FirstRequested, claims[i].Requested, claims[i].Arrived = sentAt, sentAt, arrived

@@ -29,8 +29,6 @@ const (
 	ageMargin = 3 * time.Second
 	// This much of the margin is for the inquiry and for the handler's return. A run that is not over by then is judged without it.
 	returnMargin = gate.InquiryWait + 250*time.Millisecond
-	// The last of it is for the request that ends the claim, which then waits for no state.
-	endingMargin = 1500 * time.Millisecond
 )
 
 // errTooOld replaces all that the handler of such a run returns.

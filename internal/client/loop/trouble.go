@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,7 +34,7 @@ func (h *handling) trouble(cause error) error {
 	case told != nil:
 		return told
 	case errors.Is(cause, context.DeadlineExceeded): // It may have waited for its worker, to store a save or an earlier result.
-		return own.LastTrouble().Since(start)
+		return cmp.Or(own.LastTrouble().Since(start), h.slot.lastQueue().Since(start))
 	case h.slot.defers: // It ran a program, which may have used HTTP and so cannot tell.
 		return own.LastOutage().Since(start)
 	default:

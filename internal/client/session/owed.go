@@ -14,7 +14,7 @@ import (
 
 // A run that is about to be stopped for its length is excused if the cluster owes one of its calls an answer.
 // An open call alone does not show that, since a job that hangs may make quick calls all the time. So the
-// calls are followed until they end or are late. One that may wait for a match is judged by an rdp of its pattern,
+// calls are followed until they end or are late. One that may wait for a match is judged by an rdp of each of its patterns,
 // which needs the same shards. All this happens only at the stop. See journal/workers/whose-fault.md.
 
 const (
@@ -99,19 +99,24 @@ func (s *Session) follow(calls []followed, picks func(*call) bool) []followed {
 			defer s.mu.Unlock()
 			return c.busy && c.serial == serial
 		}}
-		if r := &c.request; mayBlock(r) {
-			probe := &wire.Request{Op: wire.OpRdp, Space: r.Space, Area: r.Area, Pattern: r.Sought()}
+		r := &c.request
+		if !mayBlock(r) {
+			if c.sent && !r.Cancel { // A cancelled one may have waited for a match until now.
+				f.lateAt = c.firstSentAt + gate.LateAnswer
+			}
+			calls = append(calls, f)
+			continue
+		}
+		for _, pattern := range slices.Concat([][]byte{r.Sought()}, r.After) {
 			if len(probes) == mostProbes || slices.ContainsFunc(probes, func(p *wire.Request) bool {
-				return p.Space == probe.Space && p.Area == probe.Area && bytes.Equal(p.Pattern, probe.Pattern)
+				return p.Space == r.Space && p.Area == r.Area && bytes.Equal(p.Pattern, pattern)
 			}) {
 				continue
 			}
-			probe.Pattern, probes = bytes.Clone(probe.Pattern), append(probes, probe)
-			f.isOpen = s.probe(probe, r.Op == wire.OpIn || r.Op == wire.OpRd, f.isOpen)
-		} else if c.sent && !r.Cancel { // A cancelled one may have waited for a match until now.
-			f.lateAt = c.firstSentAt + gate.LateAnswer
+			probe := &wire.Request{Op: wire.OpRdp, Space: r.Space, Area: r.Area, Pattern: bytes.Clone(pattern)}
+			probes = append(probes, probe)
+			calls = append(calls, followed{f.lateAt, s.probe(probe, r.Op == wire.OpIn || r.Op == wire.OpRd, f.isOpen)})
 		}
-		calls = append(calls, f)
 	}
 	return calls
 }

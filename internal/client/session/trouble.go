@@ -24,8 +24,8 @@ func (t *Trouble) Since(start time.Time) error {
 	return t.Err
 }
 
-// troubles has the last of any kind, and the last in which no node could serve the session.
-type troubles struct{ last, lastOutage atomic.Pointer[Trouble] }
+// troubles has the last of any kind but a queue, the last in which no node could serve the session, and the last queue.
+type troubles struct{ last, lastOutage, lastQueue atomic.Pointer[Trouble] }
 
 // LastTrouble returns the last outage, overload or refusal for lack of room that the session has met, or nil.
 func (s *Session) LastTrouble() *Trouble { return s.troubles.last.Load() }
@@ -35,7 +35,21 @@ func (s *Session) LastOutage() *Trouble { return s.troubles.lastOutage.Load() }
 
 // MeetTrouble notes one. If this process is a worker's program, it waits until the worker knows, so the caller must not have the lock.
 func (s *Session) MeetTrouble(err error) {
-	if s.troubles.last.Store(&Trouble{err, time.Now()}); s.config.gate != nil && !s.mayHaveWrongAddrs() {
+	s.troubles.last.Store(&Trouble{err, time.Now()})
+	s.tellWorker(err)
+}
+
+// MeetQueue is MeetTrouble for a state that waits for its turn. That holds up only the jobs which wait for the session's saves.
+func (s *Session) MeetQueue(err error) {
+	s.troubles.lastQueue.Store(&Trouble{err, time.Now()})
+	s.tellWorker(err)
+}
+
+// LastQueue returns the last trouble that MeetQueue has noted, or nil.
+func (s *Session) LastQueue() *Trouble { return s.troubles.lastQueue.Load() }
+
+func (s *Session) tellWorker(err error) {
+	if s.config.gate != nil && !s.mayHaveWrongAddrs() {
 		s.config.gate.TellOfTrouble(err)
 	}
 }

@@ -71,7 +71,7 @@ func (p *put) awaitTurn(ctx context.Context) error {
 			return err
 		}
 		if p.turn.IsInBackground == nil || !p.turn.IsInBackground() {
-			p.Session.MeetTrouble(errQueued)
+			p.Session.MeetQueue(errQueued)
 		}
 		if p.turn.Wait != nil {
 			if err := p.turn.Wait(reply.Count); err != nil {

@@ -42,7 +42,8 @@ func TestAWaitForATurnIsTheClustersTroubleUnlessItIsInTheBackground(t *testing.T
 			require.NoError(t, err)
 			p := put{Client: Client{Session: s}, space: 1, claim: &wire.ClaimID{Secret: 1}, turn: Turn{IsInBackground: func() bool { return isInBackground }}}
 			require.NoError(t, p.awaitTurn(t.Context()))
-			require.Equal(t, isInBackground, s.LastTrouble() == nil)
+			require.Equal(t, isInBackground, s.LastQueue() == nil)
+			require.Nil(t, s.LastTrouble())
 			require.NoError(t, s.Close())
 		})
 	}

@@ -92,7 +92,7 @@ const (
 	OpFinish                    // Claim, Tuples, Updates; with Pattern and Lease, see Request.Pattern
 	OpRelease                   // Claim
 	OpFail                      // Claim, Error → Changed (the job was parked)
-	OpRenew                     // Claim, Alone
+	OpRenew                     // Claim, Alone → Count (the milliseconds until the claim's maximum age; 0 if it has none, or its leader does not tell)
 	OpCount                     // Pattern → Count (waiting), Claimed, Parked, Delayed, Changed (a match may ever have been updated)
 	OpScan                      // Pattern, Max, Cursor, Split → Tuples, Count, Notes, Cursor (empty at the end), Later
 	OpWait                      // Pattern, After, Judging → Lacks, or with Judging, Verdict

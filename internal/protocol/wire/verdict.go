@@ -17,8 +17,6 @@ type Judging struct {
 	SearchMillis uint32 `msg:"search_ms,omitempty"`
 	// OnlySearches has the node make that search at once, and answer with CampaignJobsLeft or CampaignDone.
 	OnlySearches bool `msg:"only_searches,omitempty"`
-	// IsWorker says that the request names all the stages which feed its Pattern, so that those named by other workers do not count.
-	IsWorker bool `msg:"is_worker,omitempty"`
 	// AsksForLinks has the node answer with CampaignLinked if it finds work in a stage that only workers have named.
 	AsksForLinks bool `msg:"asks_for_links,omitempty"`
 }

@@ -10,8 +10,8 @@ import (
 func (z *Judging) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.AllowEmpty == false {
 		zb0001Len--
@@ -41,13 +41,9 @@ func (z *Judging) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.IsWorker == false {
-		zb0001Len--
-		zb0001Mask |= 0x80
-	}
 	if z.AsksForLinks == false {
 		zb0001Len--
-		zb0001Mask |= 0x100
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -90,11 +86,6 @@ func (z *Judging) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.OnlySearches)
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
-			// string "is_worker"
-			o = append(o, 0xa9, 0x69, 0x73, 0x5f, 0x77, 0x6f, 0x72, 0x6b, 0x65, 0x72)
-			o = msgp.AppendBool(o, z.IsWorker)
-		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "asks_for_links"
 			o = append(o, 0xae, 0x61, 0x73, 0x6b, 0x73, 0x5f, 0x66, 0x6f, 0x72, 0x5f, 0x6c, 0x69, 0x6e, 0x6b, 0x73)
 			o = msgp.AppendBool(o, z.AsksForLinks)
@@ -163,12 +154,6 @@ func (z *Judging) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "OnlySearches")
 				return
 			}
-		case "is_worker":
-			z.IsWorker, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "IsWorker")
-				return
-			}
 		case "asks_for_links":
 			z.AsksForLinks, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -189,7 +174,7 @@ func (z *Judging) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Judging) Msgsize() (s int) {
-	s = 1 + 12 + msgp.BoolSize + 13 + msgp.BoolSize + 13 + msgp.BoolSize + 13 + msgp.Uint32Size + 12 + msgp.BoolSize + 10 + msgp.Uint32Size + 14 + msgp.BoolSize + 10 + msgp.BoolSize + 15 + msgp.BoolSize
+	s = 1 + 12 + msgp.BoolSize + 13 + msgp.BoolSize + 13 + msgp.BoolSize + 13 + msgp.Uint32Size + 12 + msgp.BoolSize + 10 + msgp.Uint32Size + 14 + msgp.BoolSize + 15 + msgp.BoolSize
 	return
 }
 

@@ -3,6 +3,7 @@ package cli_test
 import (
 	"bytes"
 	"net"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,6 +16,15 @@ import (
 
 // slowNotes returns the address of a relay that answers pings, but no request about notes, and none for a state's pieces.
 func (s *shell) slowNotes() string {
+	return s.behindRelay(func(r *wire.Request) {
+		if bytes.Contains(r.Pattern, []byte("note")) || bytes.Contains(r.Tuples, []byte("note")) || r.Op == wire.OpPutPiece {
+			*r = wire.Request{Op: wire.OpPing}
+		}
+	}, func(*wire.Reply) {})
+}
+
+// behindRelay returns the address of a relay to the first node.
+func (s *shell) behindRelay(onRequest func(*wire.Request), onReply func(*wire.Reply)) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(s, err)
 	s.Cleanup(func() { _ = listener.Close() })
@@ -25,11 +35,10 @@ func (s *shell) slowNotes() string {
 				_ = client.Close()
 				continue
 			}
-			clustertest.Relay(client, node, func(r *wire.Request) {
-				if bytes.Contains(r.Pattern, []byte("note")) || bytes.Contains(r.Tuples, []byte("note")) || r.Op == wire.OpPutPiece {
-					*r = wire.Request{Op: wire.OpPing}
-				}
-			}, func(r *wire.Reply) { r.Addrs = nil })
+			clustertest.Relay(client, node, onRequest, func(r *wire.Reply) {
+				r.Addrs = nil
+				onReply(r)
+			})
 		}
 	}()
 	return listener.Addr().String()
@@ -80,6 +89,29 @@ func TestAStateOutlastsAnOutageThatCoversTheMaximumAge(t *testing.T) {
 	s.write("down", "")
 	s.awaitFile("stopped")
 	time.Sleep(3 * time.Second) // The outage must outlast the margin too.
+	require.NoError(t, s.cluster.Restart(t.Context(), 0))
+	require.Contains(t, worker.exits(0), "1 job finished, 0 failed")
+}
+
+func TestASlowStateHasAllTheAgeThatAnOutageHasLeftItsClaim(t *testing.T) {
+	t.Parallel()
+	s := newShell(t, clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 1}))
+	s.add("a")
+	s.write("state", string(make([]byte, 100_000)))
+	// The state's turn comes later than the whole margin past the maximum age.
+	turnAt := sync.OnceValue(func() time.Time { return time.Now().Add(4 * time.Second) })
+	relay := s.behindRelay(func(*wire.Request) {}, func(r *wire.Reply) {
+		if r.Changed && time.Now().Before(turnAt()) {
+			r.Changed = false
+			time.Sleep(20 * time.Millisecond)
+		}
+	})
+	worker := s.startWithOneTry(`if [ $(wc -l < runs) -gt 1 ]; then cmp state "$SHARDLINE_SAVED"; exit; fi
+		trap 'touch stopped' EXIT; trap 'exit 1' TERM; until [ -e down ]; do sleep 0.02; done; shardline save --wait state`, "--max-age", "10s", "--addr", relay)
+	s.awaitFile("runs")
+	s.cluster.Kill(0)
+	s.write("down", "")
+	s.awaitFile("stopped")
 	require.NoError(t, s.cluster.Restart(t.Context(), 0))
 	require.Contains(t, worker.exits(0), "1 job finished, 0 failed")
 }

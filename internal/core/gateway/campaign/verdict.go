@@ -195,9 +195,6 @@ func (o *verdict) hearMarks(s *judgedStage, a *command.Answer, all *join) {
 		_ = wire.Decode(a.Body, &facts) // a leader has encoded it
 	}
 	s.isScattered = s.isScattered || facts.HasShrunk
-	if o.Judging.IsWorker && s == o.stages[0] {
-		return
-	}
 	for _, pattern := range facts.After {
 		if o.Ended() || o.stage(string(pattern)) != nil {
 			continue

@@ -75,3 +75,20 @@ func TestALeaderGoesOnFromTheTimeThatItsCheckpointHas(t *testing.T) {
 		})
 	}
 }
+
+func TestARenewalTellsHowMuchOfTheAgeIsLeft(t *testing.T) {
+	const maxAge, step = 100 * time.Second, 200 * time.Millisecond
+	for name, isLogged := range map[string]bool{"confirmed": false, "logged": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1)
+			r.startCampaign(1, 0)
+			terms := wire.Lease{Millis: uint64(10 * maxAge.Milliseconds()), MaxAgeMillis: uint64(maxAge.Milliseconds()), Detached: true}
+			claim := r.do(r.request(&command.Take{Pattern: anyJob.pattern(), IfNone: command.Probe, Lease: &terms})).Outcome.Secret
+			left := func() uint64 { return r.do(r.request(&command.Renew{Claim: claim, Alone: isLogged})).Outcome.Count }
+			r.pass(40*time.Second, step)
+			require.InDelta(t, 60_000, left(), 1000)
+			r.now += maxAge
+			require.InDelta(t, 60_000, left(), 1000, "a pause of the leader has aged the claim")
+		})
+	}
+}

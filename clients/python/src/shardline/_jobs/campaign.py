@@ -244,7 +244,6 @@ class Campaign:
             allow_parked=options.allow_parked,
             allow_empty=options.allow_empty,
             expects_jobs=True,
-            is_worker=True,
             first_job_ms=millis(_seconds_until(self._first_jobs_by) or 0),
             has_claimed=self._space_id is not None,
         )

@@ -2,7 +2,8 @@
 
 An open call alone does not show that, since a job that hangs may make quick calls all the time.
 So the calls are followed until they end or are late. One that may wait for a match is judged by
-an `rdp` of its pattern, which needs the same shards. docs/reference/persistent.md has the protocol.
+an `rdp` of each of its patterns, which needs the same shards. docs/reference/persistent.md has the
+protocol.
 """
 
 from __future__ import annotations
@@ -63,10 +64,13 @@ class Attendant:
                 followed.append((since + _LATE_SECONDS, partial(_is_open, call)))
             elif "space" in request:  # Otherwise its space is being looked up, by another call.
                 rdp = {"op": wire.RDP, "space": request["space"], "area": request.get("area", 0)}
-                rdp["pattern"] = request.get("pattern") or request["updates"][0]["pattern"]
-                if rdp not in probed and len(probed) < _MOST_PROBES:
+                sought = request.get("pattern") or request["updates"][0]["pattern"]
+                for pattern in (sought, *request.get("after", ())):
+                    rdp["pattern"] = pattern
+                    if rdp in probed or len(probed) == _MOST_PROBES:
+                        continue
                     probed.append(dict(rdp))
-                    probe = Call(rdp, ignore)
+                    probe = Call(dict(rdp), ignore)
                     probe.notify, probe.timeout = ignore, 2 * _LATE_SECONDS
                     engine.submit(probe)
                     is_open = partial(_may_wait_for_cluster, call, probe)

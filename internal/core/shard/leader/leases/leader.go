@@ -47,7 +47,7 @@ func (l *Leader) Timers() int { return len(l.timers) }
 
 // Handlers serve the commands of this feature.
 var Handlers = kernel.Handlers[*Leader]{
-	command.KindRenew:     {Serve: kernel.Typed((*Leader).serveRenew), Confirmed: kernel.Typed((*Leader).answerRenew)},
+	command.KindRenew:     {Serve: kernel.Typed((*Leader).serveRenew), Confirmed: kernel.Typed((*Leader).answerRenew), Applied: (*Leader).answerWithAge},
 	command.KindHeartbeat: {Serve: kernel.Typed((*Leader).serveHeartbeat)},
 	command.KindReport:    {Serve: kernel.Typed((*Leader).serveReport), Confirmed: (*Leader).answerReport},
 	command.KindAssign:    {Applied: (*Leader).assignApplied},

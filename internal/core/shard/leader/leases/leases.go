@@ -328,8 +328,22 @@ func (l *Leader) answerRenew(c *kernel.Call, renew *command.Renew) {
 	if l.Machine.ClaimIn(c.Space, renew.Claim) == nil {
 		c.Answer(command.ClaimLost())
 	} else {
-		c.Answer(command.Outcome{Status: command.Done})
+		l.answerWithAge(c, command.Outcome{Status: command.Done})
 	}
+}
+
+// answerWithAge tells a renewal how many milliseconds its claim has until its maximum age.
+// The worker's clock cannot tell, since a claim does not age while its shard stands still.
+func (l *Leader) answerWithAge(c *kernel.Call, outcome command.Outcome) {
+	if t := l.timers[c.Command.(*command.Renew).Claim]; outcome.Status == command.Done && t != nil && t.running && t.maxAge() > 0 {
+		now := l.Now()
+		age := now - t.started
+		if late := now - l.nextCheck + l.stalled; late > leastPause || l.stalled > 0 { // The next check takes this pause off.
+			age -= late
+		}
+		outcome.Count = uint64(max((t.maxAge() - max(age, 0)).Milliseconds(), 1))
+	}
+	c.Answer(outcome)
 }
 
 func (l *Leader) checkLeases() {
