@@ -97,19 +97,21 @@ def test_a_loop_repeats_every_request_whose_error_will_pass(
     if has_floats:  # The verdict searches the bag of floats only if that is not empty.
         space.out("job", 0.5)
         space.claim("job", float, detached=True, lease=600)
-    space.out_many([("job", 0), ("param", 1)])
+    space.out("job", 0)
     refused = {None, wire.PING}
 
     def refuse_each_kind_once(request):
         if request.get("op") not in refused:
             refused.add(request["op"])
+            if request["op"] == wire.RD:  # `work` sends one only while there is no match.
+                space.out("param", 1)
             return {"code": code}
         return None
 
     proxy.answer = refuse_each_kind_once
     loop(behind_proxy, until_done=True, tries=1, reads=[(str, 1)])
-    read = wire.RDP if loop is by_work else wire.RD
-    assert {wire.CLAIM, wire.FINISH, read, wire.COUNT, wire.WAIT} <= refused
+    assert {wire.CLAIM, wire.FINISH, wire.RD, wire.COUNT, wire.WAIT} <= refused
+    assert wire.RDP in refused or loop is not by_work
     assert_done_once(space, 1)
 
 
