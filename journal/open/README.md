@@ -273,6 +273,11 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 3722 | Other | [Fixed](../bugs/3722-frame-is-refused-for-its-index.md) in 0.7 |
 | 3740 | Loss | [Fixed](../bugs/3740-rotation-counts-as-a-death.md) in 0.7; the run that suggested it was not repeated |
 | 3741 | Other | [Open](3741-jobs-pays-for-a-wait-at-its-maximum-age.md) |
+| 3760 | Wrong answer | [Fixed](../bugs/3760-worker-without-after-leaves-early.md) in 0.7, by undoing a fix of 2342 |
+| 3761 | Loss | [Fixed](../bugs/3761-state-dropped-after-an-outage.md) in 0.7 |
+| 3762 | Hang | [Fixed](../bugs/3762-neighbours-saves-excuse-a-hung-job.md) in 0.7 |
+| 3763 | Other | [Partly fixed](../open/3763-wait-for-a-stopped-earlier-stage.md): stages that only workers have named are left |
+| 3764 | Hang | [Open](../open/3764-slow-link-starts-no-job-with-a-read.md), and worse than 0.6 |
 | 3780 | Wrong answer | [Fixed](../bugs/3780-widening-counts-a-slow-rate-twice.md) in 0.7 |
 | 3781 | Other | [Fixed](../bugs/3781-restored-site-is-refused-through-a-new-node.md) in 0.7 |
 | 3782 | Other | [Fixed](../bugs/3782-strict-umask-locks-a-shared-file.md) in 0.7 |
@@ -301,7 +306,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 2470 | Hang | [Open](../storage/a-full-server.md#the-lag-that-was-not-kept); a patch exists, and has a price |
 | 2620, 2621 | Hang | [Fixed](../requests/oldest-first.md#the-breaches) in 0.6 |
 | 1831 | Hang | [Partly fixed](../bugs/1831-waiters-on-a-wide-bag.md): its case passes on four quiet cores, and passed two of eight runs on busy ones. The waits beside a frozen node or a large `out` have no case |
-| 2342 | Hang | [Partly fixed](2342-wrong-after-outlasts-its-worker.md): the corrected worker ends, and a `wait` names the stage but stays held |
+| 2342 | Hang | [Open](2342-wrong-after-outlasts-its-worker.md), though a `wait` names the stage. A fix caused 3760, and was undone. |
 | 2343 | Hang | [Fixed](../bugs/2343-nested-errors-take-ever-longer.md) in 0.7, but for calls that crash |
 | 2344 | Other | [Open](2344-tight-process-limit-dumps-stacks.md) |
 | 93 | Loss, Wrong answer | [Open](93-clones.md); it has no fix |

@@ -52,7 +52,6 @@ This began at 8aa5356f, which is release 0.6, with 133 new bugs from testers and
 | 3410, 3412 | Reloading a copied module is refused, and so is a spawned pool that draws from the program's generator. |
 | 3442 | A program that reads a pipe and maps its state cannot save, though it could in 0.6. |
 | 3152 | A plain HTTP write or take gets 503 from a node that had not heard of its space. |
-| 2342 | Only a loop's own `--after` says what feeds its pattern. |
 | 3500, 3662 | A named move runs on for up to 30 s after its time-out, and a creating update for 5 s. |
 | 3601 to 3603 | A frozen worker's job returns 3 s past its maximum age. A job that hangs in calls of over 0.5 s each is never parked. |
 | 3648, 3649 | A drain refuses a cluster whose recovery lost its last takes, and a history of 0.6 refuses a cluster that was ever recovered or moved. A branch is sent and stored at version 6 too, against the rule of version 7. |
@@ -183,6 +182,7 @@ Of a hundred everyday Python programs, 98 agreed with a plain run, one was refus
 This is what the fixers report. Each ran the tests of its own packages, and chosen ones of the others.
 
 - A long fault check of 30 minutes. One of five minutes passed at dfb56383, with default settings and Python (seed 1099775917): 1,366,118 requests under 36 faults, with a longest stall of 2.6 s. One of 12 minutes passed at d5179633 with five replicas on seven nodes (seed 224890678): 2,606,844 requests under 125 faults, with a longest stall of 4.7 s.
+- The fault check for ten minutes on eight cores, and `TestShortForm` ten times in a row on four. `.ci/run` passed uncached at 1e46d9a3, in 27 minutes. So did the ten cases of 1831, 3166, 3167 and 3184 to 3189 at a8ab12c3.
 - `models/check.sh` as a whole, and most of the cases of earlier releases' bugs. [The timings](../speed/cost-of-the-fixes-of-07.md) leave out the last fixes.
 - The planted bugs for rules 1 and 2 of the servers, the fault check's filled disks and lowered replicas, and the matrix of each worker and command across an outage, a full disk and a quota.
 - Most planted bugs. They still apply, but `copys-failure-costs-a-try` was rewritten and not run.
@@ -220,7 +220,8 @@ This is what the fixers report. Each ran the tests of its own packages, and chos
 | `TestPlainRequestsGoOnAtEveryNodeAfterAnEmptying` | **Weaker:** it repeats a slow emptying up to 20 times. |
 | The simulation's calm budgets | **Weaker:** a setting may meet `conflict`, and a listing may take several pages. Only the test after faults needs that. |
 | `TestANodeWhoseRepliesAreSlowGetsFewPings...` | **Its workload changed,** to pongs of 40 ms. Slow replies beside prompt pongs have no bound on pings. |
-| `test_outages.py`, `TestAFullDiskIsRelievedByANewNode`, the simulation's operator | Slightly weaker: a refused `rd` of `work` is not repeated, advice may come a second later, and the operator follows the longer way out of 3702. |
+| `test_outages.py`, and the test of 3462 | They were weaker, and are strict again. That, and the tests of 2342 that now expect a held worker, had no second reader. |
+| `TestAFullDiskIsRelievedByANewNode`, the simulation's operator | Slightly weaker: advice may come a second later, and the operator follows the longer way out of 3702. |
 | `TestTheStackOfAWaitingTakeStaysWithin4KiB` | It has the same bound, but in a process of its own without Go's adaptive stacks. |
 | `TestALimitedTokenGetsTheAdministratorsReply...` | It failed on the new branch's ID, which it now masks. It is as strict. |
 
